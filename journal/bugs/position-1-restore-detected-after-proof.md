@@ -1,0 +1,15 @@
+# position-1: reads stay complete if a former leader detects its restore after it has proven its epoch
+
+Status: open
+
+- **Found by** a model tester of [rollback-1](rollback-1-unmarked-restore-behind-store.md). By reading, 034bf420 never detects this restore.
+- **Kind.** Lost data and a wrong answer. Trigger: a restore without `mark_restored`, and a store that returns after the nodes.
+- **Promise.** While the leader may lack acknowledged writes, every read reports `incomplete`, and `max_staleness` gets 503.
+- **How it shows.** Home acknowledges and flushes a write that no follower has, and goes dark with its store. A successor takes over. Home is restored and
+  reports. When its store returns, it takes a new UUID, but every region goes on answering `max_staleness` reads without the write, and health is green.
+- **Cause.** A report proves an epoch even while its cluster has `unchecked_ends`. `Boots.markRestored` withdraws no proof, and
+  `EpochProofs.putRecords` only raises an outcome. The health check `restore` needs an unproven epoch.
+- **Same mistake.** By reading, a switchover before the store's return (`MemberReports.inheritFrom`).
+- **Proposed fix, untested.** On detection, record a new unproven epoch of the former UUID if the cluster led during the forgotten part of the boot.
+  Withholding the proof until the comparison has ended is simpler, but keeps reads `incomplete` after a plain restart while the store is down.
+- **Script.** `system-tests/cases/journal/position_1_restore_detected_after_proof.py`

@@ -1,0 +1,13 @@
+# position-2: a lagging follower acknowledges the deletion of an index that stays
+
+Status: open
+
+- **Found by** a model tester of [keys-2](keys-2-lagging-follower-answers-404-to-deletion.md), of which it is the remainder. 034bf420 has it too.
+- **Kind.** Wrong answer. Trigger: plain use.
+- **Promise.** A follower answers 403 to a change of what it mirrors, and 404 to a deletion only once the leader has confirmed its catalog.
+- **How it shows.** An index is created on home. `DELETE /INDEX?ignore_unavailable=true` on east answers 200 with `"acknowledged": true`, and the index stays
+  in both regions. Likewise, a `remove` action of `POST /_aliases` gets 404 for an alias that home has acknowledged.
+- **Cause.** `CatalogGate.deleteOnFollower` waits for the leader's confirmation only after a 404, and only for the method `DELETE`.
+- **Proposed fix, untested.** On a follower, confirm the catalog before any catalog change answers 404 or skips a missing name. That includes wildcards
+  and, by reading, updates of settings and mappings.
+- **Script.** `system-tests/cases/catalog/position_2_lagging_follower_acknowledges_deletion.py`
