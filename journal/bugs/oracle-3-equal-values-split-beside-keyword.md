@@ -1,6 +1,6 @@
 # oracle-3: equal values are split between a keyword generation and one of another type
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of searches, mappings and clients.
 - **Kind.** Wrong answer. Trigger: plain use, a template that changes a field to `keyword`.
@@ -10,5 +10,9 @@ Status: open
   Release 034bf420 has it too.
 - **Cause.** `Values.decodeKey` widens a float, and `RenderedFields.convertToKeyword` and `Values.formatKey` use `Double.toString`.
   `CardinalityAggregation` hashes the stored integer of a boolean or date, where `terms` formats it.
-- **Suggested fix, not tried.** Use one conversion for all three: the shortest plain decimal of the field's own type, and the formatted boolean or date.
+- **Fix.** `KeywordText` converts keys for all three: the shortest plain decimal of the field's type, and the formatted boolean or date.
+  Nodes must hash and group alike, so flag 8 of a search selects it on shards, from feature level 3.
+- **Cost.** A keyword in Java's exponent notation, such as `5.0E-4`, no longer equals its number. A `float` is still widened if a third
+  generation has another numeric type, since numbers compare exactly.
+- **Test.** `GenerationIndependenceTest`.
 - **Script.** `system-tests/cases/search/oracle_3_equal_values_split_beside_keyword.py`

@@ -1,6 +1,6 @@
 # oracle-4: a date with the zone abbreviation `BST` or `IST` is indexed as UTC
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of searches, mappings and clients.
 - **Kind.** Wrong answer. Trigger: plain use, a date format with `z`.
@@ -10,5 +10,11 @@ Status: open
   Release 034bf420 has it too.
 - **Cause.** From reading: the JDK resolves an English zone name to one region that has used it, and `CalendarSyntax` applies that region's rules
   without comparing the name with the result.
-- **Suggested fix, not tried.** Treat the value as malformed unless the zone has that name at the resulting instant. Values that are already logged must keep their meaning.
+- **Fix.** `ZoneNameSyntax` makes a value malformed unless the region has that name at that time, the value also has an offset, or the JDK's root
+  locale, which OpenSearch uses, knows the name. Queries use the same check. From feature level 3, flag 4 of a logged binding selects it, so
+  every copy skips the same values under `ignore_malformed`.
+- **Cost.** Such documents now get 400, also in an update, and a merged tail records them as conflicts. Values that were logged below level 3
+  keep their wrong instant: `BST` and `IST` are ambiguous, so nothing can repair them. The second occurrence of a repeated local hour is still read
+  as the first, unless the value has an offset.
+- **Test.** `ZoneNameTest`.
 - **Script.** `system-tests/cases/writes/oracle_4_zone_abbreviation_read_as_utc.py`

@@ -7,6 +7,7 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
@@ -45,6 +46,11 @@ public interface ShardWriter {
    * must run again.
    */
   Preparation prepareMerge(Consumer<MergeWriter> step, IndexInfo index) throws IOException;
+
+  /**
+   * Parses later documents by the rules of {@code level}, except in a branch of the initial level.
+   */
+  void setFeatureLevel(FeatureLevel level);
 
   /**
    * Logs later operations in {@code branch}.

@@ -21,6 +21,7 @@ public record Binding(Role role, boolean quoted, int pathBucket, List<Target> ta
   private static final int PATH_BUCKET_COUNT = 509;
   private static final int COERCE_FLAG = 1;
   private static final int REVISED_RULES_FLAG = 2;
+  private static final int ZONE_NAME_FLAG = 4;
   private static final Interner<Binding> INSTANCES = Interner.newWeakInterner();
 
   static Binding ofField(MappedField field, Role role, boolean quoted, FeatureLevel level) {
@@ -75,7 +76,9 @@ public record Binding(Role role, boolean quoted, int pathBucket, List<Target> ta
       output.writeVarLong(target.ordinal);
       output.writeVarLong(target.ignoreAbove);
       output.writeByte(
-          (target.coerce ? COERCE_FLAG : 0) | (target.revisedRules ? REVISED_RULES_FLAG : 0));
+          (target.coerce ? COERCE_FLAG : 0)
+              | (target.revisedRules ? REVISED_RULES_FLAG : 0)
+              | (target.checksZoneName ? ZONE_NAME_FLAG : 0));
     }
   }
 
@@ -92,22 +95,33 @@ public record Binding(Role role, boolean quoted, int pathBucket, List<Target> ta
    *
    * @param revisedRules false if the value was logged at the initial feature level, which reads
    *     some date patterns differently and gives an empty number no {@code null_value}
+   * @param checksZoneName whether a date is malformed if its zone name does not fit its offset
    */
-  public record Target(int ordinal, int ignoreAbove, boolean coerce, boolean revisedRules) {
+  public record Target(
+      int ordinal, int ignoreAbove, boolean coerce, boolean revisedRules, boolean checksZoneName) {
     Target(MappedField field, FeatureLevel level) {
-      this(field.ordinal(), field.ignoreAbove(), field.coerce(), level != FeatureLevel.INITIAL);
+      this(
+          field.ordinal(),
+          field.ignoreAbove(),
+          field.coerce(),
+          level != FeatureLevel.INITIAL,
+          level.compareTo(FeatureLevel.SAFETY_RULES) >= 0 && field.dateFormat().hasZoneName());
     }
 
     static Target readFrom(ByteReader input) {
       int ordinal = input.readVarInt();
       int ignoreAbove = input.readVarInt();
       int flags = input.readByte();
-      if ((flags & ~(COERCE_FLAG | REVISED_RULES_FLAG)) != 0) {
+      if ((flags & ~(COERCE_FLAG | REVISED_RULES_FLAG | ZONE_NAME_FLAG)) != 0) {
         throw new CorruptDataException(
             "field " + ordinal + " is bound with unknown flags " + flags);
       }
       return new Target(
-          ordinal, ignoreAbove, (flags & COERCE_FLAG) != 0, (flags & REVISED_RULES_FLAG) != 0);
+          ordinal,
+          ignoreAbove,
+          (flags & COERCE_FLAG) != 0,
+          (flags & REVISED_RULES_FLAG) != 0,
+          (flags & ZONE_NAME_FLAG) != 0);
     }
   }
 }

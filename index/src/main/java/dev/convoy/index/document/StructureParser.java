@@ -206,6 +206,11 @@ final class StructureParser {
   private void inferFromValue(String path) {
     JsonToken token = parser.currentToken();
     if (token == JsonToken.START_ARRAY) {
+      JsonNode definition =
+          dynamicFields.has(path) ? null : mapping.getDynamicRules().findArrayDefinition(path);
+      if (definition != null) {
+        addDynamicField(path, definition);
+      }
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         inferFromValue(path);
       }

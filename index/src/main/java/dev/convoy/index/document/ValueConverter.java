@@ -186,7 +186,7 @@ public final class ValueConverter {
     FieldType type = field.type();
     try {
       if (type == FieldType.DATE) {
-        return parseDate(field, text, start, end, target.revisedRules());
+        return parseDate(field, text, start, end, target.revisedRules(), target.checksZoneName());
       }
       if (type == FieldType.BOOLEAN) {
         return parseBoolean(text, start, end);
@@ -210,12 +210,18 @@ public final class ValueConverter {
     }
   }
 
+  /** Skips the check of zone names, which a stored source may predate. */
   static long parseDate(MappedField field, byte[] text, int start, int end) {
-    return parseDate(field, text, start, end, true);
+    return parseDate(field, text, start, end, true, false);
   }
 
   private static long parseDate(
-      MappedField field, byte[] text, int start, int end, boolean revisedRules) {
+      MappedField field,
+      byte[] text,
+      int start,
+      int end,
+      boolean revisedRules,
+      boolean checksZoneName) {
     // The default format reads four digits as a year.
     if (field.dateFormat().isEpochMillisAllowed()
         && end - start > 4
@@ -228,8 +234,11 @@ public final class ValueConverter {
       return millis;
     }
     String string = new String(text, start, end - start, UTF_8);
+    if (checksZoneName) {
+      return field.dateFormat().parseMillis(string);
+    }
     return revisedRules
-        ? field.dateFormat().parseMillis(string)
+        ? field.dateFormat().parseUncheckedMillis(string)
         : field.dateFormat().parseInitialMillis(string);
   }
 

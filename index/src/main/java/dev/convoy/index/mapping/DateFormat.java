@@ -19,12 +19,14 @@ public final class DateFormat {
   private final List<DateSyntax> alternatives;
   private final boolean isoFirst;
   private final boolean epochMillisAllowed;
+  private final boolean hasZoneName;
   private volatile @Nullable List<DateSyntax> initialAlternatives;
 
   private DateFormat(String pattern) {
     List<String> names = splitPattern(pattern);
     this.pattern = pattern;
     this.alternatives = compileAlternatives(names, DateSyntaxCompiler::compile);
+    this.hasZoneName = alternatives.stream().anyMatch(DateSyntax::hasZoneName);
     this.isoFirst = names.getFirst().contains("date_optional_time");
     this.epochMillisAllowed =
         names.get(isoFirst && names.size() > 1 ? 1 : 0).equals("epoch_millis");
@@ -70,6 +72,11 @@ public final class DateFormat {
     return epochMillisAllowed;
   }
 
+  /** Returns whether {@link #parseUncheckedMillis} can differ from {@link #parseMillis(String)}. */
+  public boolean hasZoneName() {
+    return hasZoneName;
+  }
+
   /** Returns epoch milliseconds, reading text without an offset as UTC, or throws a 400. */
   public long parseMillis(String text) {
     return parseMillis(text, ZoneOffset.UTC, false);
@@ -85,6 +92,12 @@ public final class DateFormat {
     return tryParseMillis(text, zone, roundUp).orElseThrow(() -> createParseError(text));
   }
 
+  /** Like {@link #parseMillis(String)}, but accepts a zone name that does not fit the result. */
+  public long parseUncheckedMillis(String text) {
+    return tryAlternatives(alternatives, text, ZoneOffset.UTC, false, false)
+        .orElseThrow(() -> createParseError(text));
+  }
+
   /** Like {@link #parseMillis(String)}, for a value that is logged at the initial feature level. */
   public long parseInitialMillis(String text) {
     List<DateSyntax> syntaxes = initialAlternatives;
@@ -92,7 +105,7 @@ public final class DateFormat {
       syntaxes = compileAlternatives(splitPattern(pattern), DateSyntaxCompiler::compileInitial);
       initialAlternatives = syntaxes;
     }
-    return tryAlternatives(syntaxes, text, ZoneOffset.UTC, false)
+    return tryAlternatives(syntaxes, text, ZoneOffset.UTC, false, false)
         .orElseThrow(() -> createParseError(text));
   }
 
@@ -118,7 +131,7 @@ public final class DateFormat {
 
   /** Like {@link #parseMillis(String, ZoneId, boolean)}, but returns nothing for invalid text. */
   public OptionalLong tryParseMillis(String text, ZoneId zone, boolean roundUp) {
-    return tryAlternatives(alternatives, text, zone, roundUp);
+    return tryAlternatives(alternatives, text, zone, roundUp, true);
   }
 
   /** Returns the alternatives of {@code pattern}. */
@@ -152,11 +165,18 @@ public final class DateFormat {
   }
 
   private static OptionalLong tryAlternatives(
-      List<DateSyntax> syntaxes, String text, ZoneId zone, boolean roundUp) {
+      List<DateSyntax> syntaxes,
+      String text,
+      ZoneId zone,
+      boolean roundUp,
+      boolean checksZoneName) {
     for (DateSyntax syntax : syntaxes) {
       OptionalLong millis = syntax.tryParseMillis(text, zone, roundUp);
       if (millis.isPresent()) {
-        return millis;
+        // Later alternatives are not tried, so the check never changes an accepted value.
+        return !checksZoneName || syntax.matchesZoneName(text, millis.getAsLong())
+            ? millis
+            : OptionalLong.empty();
       }
     }
     return OptionalLong.empty();

@@ -11,4 +11,14 @@ interface DateSyntax {
   OptionalLong tryParseMillis(String text, ZoneId zone, boolean roundUp);
 
   String formatMillis(long epochMillis, ZoneId zone);
+
+  /** Returns whether {@link #matchesZoneName} can be false. */
+  default boolean hasZoneName() {
+    return false;
+  }
+
+  /** Returns whether a zone name in {@code text} fits {@code epochMillis}, its parsed value. */
+  default boolean matchesZoneName(String text, long epochMillis) {
+    return true;
+  }
 }

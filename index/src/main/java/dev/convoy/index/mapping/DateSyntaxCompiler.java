@@ -77,7 +77,13 @@ final class DateSyntaxCompiler {
     DateTimeFormatter formatter =
         finishFormatter(
             startFormatter(correctPattern(name.startsWith("8") ? name.substring(1) : name)));
-    return new CalendarSyntax(formatter, formatter, Validation.FIELDS);
+    var syntax = new CalendarSyntax(formatter, formatter, Validation.FIELDS);
+    boolean hasZoneName =
+        LITERAL_OR_FIELD
+            .matcher(name)
+            .results()
+            .anyMatch(token -> token.group().startsWith("z") || token.group().startsWith("v"));
+    return hasZoneName ? new ZoneNameSyntax(syntax) : syntax;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.convoy.index.mapping;
 import static dev.convoy.index.mapping.Mapping.createParsingError;
 import static dev.convoy.index.mapping.MappingNormalizer.requireObject;
 
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
 import java.math.BigInteger;
@@ -31,6 +32,9 @@ public final class DynamicRules {
   private static final Pattern INTEGER = Pattern.compile("[-+]?\\d{1,19}");
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d++(\\.\\d*+)?|\\.\\d++)([eE][-+]?\\d++)?");
+
+  /** Replaces {@code {name}} in validation. It is valid both as a type and as an analyzer. */
+  private static final String SAMPLE_FIELD_NAME = "keyword";
 
   private final JsonNode root;
 
@@ -80,6 +84,15 @@ public final class DynamicRules {
         : Json.MAPPER.createObjectNode();
   }
 
+  /**
+   * Returns the definition for an array as a whole, or null if its elements decide. An array
+   * matches a template for objects if that maps a {@code geo_point}, whose value it may be.
+   */
+  public @Nullable JsonNode findArrayDefinition(String path) {
+    ObjectNode definition = selectDefinition(path, "object");
+    return MappingNormalizer.getTypeName(definition).equals("geo_point") ? definition : null;
+  }
+
   private ObjectNode inferDefinition(String path, JsonToken token, String text) {
     String detectedType =
         switch (token) {
@@ -108,18 +121,30 @@ public final class DynamicRules {
       JsonNode template = namedTemplate.iterator().next();
       if (matchesTemplate(template, path, detectedType)) {
         String name = path.substring(path.lastIndexOf('.') + 1);
-        return (ObjectNode)
-            replaceText(
-                applyTemplate(template, detectedType),
-                text ->
-                    text.replace("{dynamic_type}", getFieldType(detectedType))
-                        .replace("{name}", name));
+        return expandTemplate(template, detectedType, name);
       }
     }
     ObjectNode definition = Json.MAPPER.createObjectNode().put("type", getFieldType(detectedType));
     if (detectedType.equals("string")) {
       ObjectNode keyword = definition.putObject("fields").putObject("keyword");
       keyword.put("type", "keyword").put("ignore_above", 256);
+    }
+    return definition;
+  }
+
+  private static ObjectNode expandTemplate(JsonNode template, String detectedType, String name) {
+    var definition =
+        (ObjectNode)
+            replaceText(
+                applyTemplate(template, detectedType),
+                text ->
+                    text.replace("{dynamic_type}", getFieldType(detectedType))
+                        .replace("{name}", name));
+    // A template for all types may disable doc values, which a text field never has.
+    if (hasDynamicType(template.path("mapping"))
+        && detectedType.equals("string")
+        && MappingNormalizer.formatValue(definition.path("doc_values")).equals("false")) {
+      definition.remove("doc_values");
     }
     return definition;
   }
@@ -160,7 +185,35 @@ public final class DynamicRules {
         throw createParsingError(
             "[match_mapping_type] is [" + detectedType + "], expected one of " + DETECTED_TYPES);
       }
-      MappingNormalizer.normalizeField("dynamic_templates", applyTemplate(template, detectedType));
+      ConvoyException error = findUnexpandedError(template);
+      if (error != null && !hasValidExpansion(template, detectedType)) {
+        throw error;
+      }
+    }
+  }
+
+  /**
+   * Returns why {@code template} is invalid with its placeholders in place and {@code *} read as a
+   * string, or null. Nodes below feature level 3 cannot read a mapping with such a template.
+   */
+  static @Nullable ConvoyException findUnexpandedError(JsonNode template) {
+    return findDefinitionError(
+        applyTemplate(template, template.path("match_mapping_type").asString("*")));
+  }
+
+  private static boolean hasValidExpansion(JsonNode template, String typePattern) {
+    return DETECTED_TYPES.stream()
+        .filter(type -> !type.equals("*") && Wildcards.matches(typePattern, type))
+        .anyMatch(
+            type -> findDefinitionError(expandTemplate(template, type, SAMPLE_FIELD_NAME)) == null);
+  }
+
+  private static @Nullable ConvoyException findDefinitionError(JsonNode definition) {
+    try {
+      MappingNormalizer.normalizeField("dynamic_templates", definition);
+      return null;
+    } catch (ConvoyException error) {
+      return error;
     }
   }
 
@@ -189,10 +242,14 @@ public final class DynamicRules {
 
   private static ObjectNode applyTemplate(JsonNode template, String detectedType) {
     var definition = (ObjectNode) template.path("mapping").deepCopy();
-    if (definition.path("type").asString("{dynamic_type}").equals("{dynamic_type}")) {
+    if (hasDynamicType(definition)) {
       definition.put("type", getFieldType(detectedType));
     }
     return definition;
+  }
+
+  private static boolean hasDynamicType(JsonNode definition) {
+    return definition.path("type").asString("{dynamic_type}").equals("{dynamic_type}");
   }
 
   private static boolean matchesTemplate(JsonNode template, String path, String detectedType) {

@@ -24,6 +24,16 @@ record LargeStackSyntax(DateSyntax syntax, int sectionDepth) implements DateSynt
     return runOnLargeStack(() -> syntax.formatMillis(epochMillis, zone));
   }
 
+  @Override
+  public boolean hasZoneName() {
+    return syntax.hasZoneName();
+  }
+
+  @Override
+  public boolean matchesZoneName(String text, long epochMillis) {
+    return runOnLargeStack(() -> syntax.matchesZoneName(text, epochMillis));
+  }
+
   private <T> T runOnLargeStack(Supplier<T> call) {
     Thread.Builder builder =
         Thread.ofPlatform()

@@ -169,9 +169,14 @@ public final class Mapping {
   }
 
   /**
-   * Throws a 400 if the mapping has a date format that some node of {@code cluster} cannot read.
+   * Throws a 400 if the mapping has a date format or a dynamic template that some node of {@code
+   * cluster} cannot read.
    */
   public void checkFeatureLevel(ClusterInfo cluster) {
+    if (!FeatureLevel.SAFETY_RULES.isActive(cluster)) {
+      root.path("dynamic_templates")
+          .forEach(named -> named.forEachEntry(Mapping::checkUnexpandedTemplate));
+    }
     if (FeatureLevel.BRANCHES.isActive(cluster)) {
       return;
     }
@@ -246,6 +251,13 @@ public final class Mapping {
     return Stream.concat(fieldsByName.keySet().stream(), objectsByName.keySet().stream())
         .mapToLong(String::length)
         .sum();
+  }
+
+  private static void checkUnexpandedTemplate(String name, JsonNode template) {
+    if (DynamicRules.findUnexpandedError(template) != null) {
+      throw ConvoyException.illegalArgument(
+          "dynamic template [" + name + "] is not available until every node has been upgraded");
+    }
   }
 
   private static void checkInitialFormat(String pattern) {

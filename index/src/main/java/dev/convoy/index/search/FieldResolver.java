@@ -35,10 +35,11 @@ public final class FieldResolver {
   private static final long MAX_COMPILED_BYTES = 64 << 20;
 
   private final List<Mapping> newestFirst;
-  private final FieldDefinitions definitions = new FieldDefinitions();
+  private final FieldDefinitions definitions;
   private final Set<String> resolvedNames = new HashSet<>();
 
-  private FieldResolver(List<Mapping> newestFirst) {
+  private FieldResolver(List<Mapping> newestFirst, boolean usesKeywordText) {
+    this.definitions = new FieldDefinitions(usesKeywordText);
     this.newestFirst = newestFirst;
   }
 
@@ -57,20 +58,31 @@ public final class FieldResolver {
       if (!index.getMappingJson().equals(indices.getFirst().getMappingJson())) {
         return resolveFields(
             request,
-            indices.reversed().stream().map(IndexInfo::getMappingJson).distinct().toList());
+            indices.reversed().stream().map(IndexInfo::getMappingJson).distinct().toList(),
+            FeatureLevel.SAFETY_RULES.isActive(cluster));
       }
     }
     return request;
   }
 
-  /** Like the other overload, for the JSON of a target's distinct mappings. */
+  /**
+   * Like the other overload, for the JSON of a target's distinct mappings. Requires {@link
+   * FeatureLevel#SAFETY_RULES}.
+   */
   public static SearchRequest resolveFields(SearchRequest request, List<String> newestFirst) {
+    return resolveFields(request, newestFirst, true);
+  }
+
+  private static SearchRequest resolveFields(
+      SearchRequest request, List<String> newestFirst, boolean usesKeywordText) {
     if (newestFirst.size() < 2) {
       return request;
     }
-    var resolver = new FieldResolver(newestFirst.stream().map(Mapping::parse).toList());
+    var resolver =
+        new FieldResolver(newestFirst.stream().map(Mapping::parse).toList(), usesKeywordText);
     resolver.resolveDateFormats();
     request.hits().sort().forEach(key -> resolver.listDefinitions(key.field()));
+    Stream.ofNullable(request.hits().collapseField()).forEach(resolver::listDefinitions);
     resolver.validateRequest(request);
     return request.withResolution(resolver.definitions, request.aliases());
   }

@@ -54,7 +54,8 @@ record SearchPlan(
     if (targetFields == null) {
       return compile(request, new FieldLookup(mapping, null), new QuerySize());
     }
-    var lookup = new FieldLookup(mapping, targetFields::listDefinitions);
+    var lookup =
+        new FieldLookup(mapping, targetFields::listDefinitions, targetFields.usesKeywordText());
     try {
       return compile(request, lookup, new QuerySize());
     } catch (ConvoyException rejection) {

@@ -37,6 +37,7 @@ public record SearchRequest(
   private static final int CURSOR_FLAG = 1;
   private static final int TARGET_FIELDS_FLAG = 2;
   private static final int ALIASES_FLAG = 4;
+  private static final int KEYWORD_TEXT_FLAG = 8;
   private static final int DEFAULT_COUNT_LIMIT = 10_000;
   private static final List<String> EMPTY_ONLY_OPTIONS =
       List.of("fields", "docvalue_fields", "script_fields");
@@ -104,7 +105,9 @@ public record SearchRequest(
     SearchRequest request =
         parse(body, nowMillis, (flags & CURSOR_FLAG) != 0 ? Hit.readFrom(input) : null);
     return request.withResolution(
-        (flags & TARGET_FIELDS_FLAG) != 0 ? FieldDefinitions.readFrom(input) : null,
+        (flags & TARGET_FIELDS_FLAG) != 0
+            ? FieldDefinitions.readFrom(input, (flags & KEYWORD_TEXT_FLAG) != 0)
+            : null,
         (flags & ALIASES_FLAG) != 0 ? IndexAliases.readFrom(input) : IndexAliases.NONE);
   }
 
@@ -114,6 +117,7 @@ public record SearchRequest(
     output.writeByte(
         (cursor != null ? CURSOR_FLAG : 0)
             | (targetFields != null ? TARGET_FIELDS_FLAG : 0)
+            | (targetFields != null && targetFields.usesKeywordText() ? KEYWORD_TEXT_FLAG : 0)
             | (aliases.isEmpty() ? 0 : ALIASES_FLAG));
     if (cursor != null) {
       cursor.writeTo(output);

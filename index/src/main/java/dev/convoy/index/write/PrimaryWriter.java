@@ -59,6 +59,7 @@ public final class PrimaryWriter implements ShardWriter {
   private final RecordEncoder encoder;
   private final PreparedDocuments preparedDocuments;
   private Branch branch;
+  private FeatureLevel featureLevel = FeatureLevel.BRANCHES;
   private EventRules eventRules = EventRules.NONE;
 
   /** {@code decoder} must have scanned exactly the applied records. */
@@ -82,6 +83,11 @@ public final class PrimaryWriter implements ShardWriter {
     boolean isAllowed = getLineage().allowsBranch(newBranch);
     branch = isAllowed ? newBranch : branch;
     return isAllowed;
+  }
+
+  @Override
+  public void setFeatureLevel(FeatureLevel level) {
+    featureLevel = level;
   }
 
   @Override
@@ -191,7 +197,7 @@ public final class PrimaryWriter implements ShardWriter {
   private RecordPlan startPlan(IndexInfo index) throws IOException {
     preparedDocuments.removeApplied();
     if (!branch.isInitialLevel()) {
-      encoder.setLevel(FeatureLevel.BRANCHES);
+      encoder.setLevel(featureLevel);
     }
     return new RecordPlan(encoder, preparedDocuments, index, branch, computeDocumentCapacity());
   }

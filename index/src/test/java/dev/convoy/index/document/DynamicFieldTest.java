@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.write.InMemoryShard;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +21,42 @@ class DynamicFieldTest {
     useTemplate("date", "{'type':'date','ignore_malformed':true}");
     assertThat(indexDocument("{'due':'1970/01/02','sent':'1970-01-03'}"))
         .containsExactly("due=86400000", "sent=172800000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[10.5,60.5]", "[[10.5,60.5]]", "['60.5,10.5']"})
+  void pointTemplateForObjectsAppliesToAnArray(String value) {
+    useTemplate("object", "{'type':'geo_point'}");
+    assertThat(indexDocument("{'at':" + value + "}")).containsExactly("at=60.500/10.500");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'type':'{dynamic_type}','doc_values':false}",
+        "{'type':'{dynamic_type}','ignore_malformed':true}",
+        "{'type':'keyword','fields':{'typed':{'type':'{dynamic_type}'}}}",
+        "{'type':'text','analyzer':'{name}'}"
+      })
+  void templateThatIsValidOnlyWhenExpandedRequiresTheThirdLevel(String definition) {
+    useTemplate("*", definition);
+    assertThat(indexDocument("{'english':1}")).contains("english=1");
+    shard.getMapping().checkFeatureLevel(createCluster(FeatureLevel.SAFETY_RULES));
+    assertThatThrownBy(
+            () -> shard.getMapping().checkFeatureLevel(createCluster(FeatureLevel.BRANCHES)))
+        .hasMessageContaining("until every node has been upgraded");
+  }
+
+  @Test
+  void templateWithoutDocValuesMapsAString() {
+    useTemplate("*", "{'type':'{dynamic_type}','doc_values':false}");
+    assertThat(indexDocument("{'depot':'Bergen'}")).containsExactly("depot=Bergen");
+  }
+
+  @Test
+  void refusesATemplateThatFitsNoType() {
+    assertThatThrownBy(() -> useTemplate("*", "{'type':'{dynamic_type}','copy_to':'{name}'}"))
+        .hasMessageContaining("unsupported parameter [copy_to]");
   }
 
   @Test
@@ -73,6 +111,10 @@ class DynamicFieldTest {
         toJson(
             "{'properties':{'%sa':{'type':'long','meta':%s}}}".formatted("a.".repeat(14), meta)));
     assertThat(indexDocument("{'n':1}")).containsExactly("n=1");
+  }
+
+  private static ClusterInfo createCluster(FeatureLevel level) {
+    return ClusterInfo.newBuilder().setFeatureLevel(level.getNumber()).build();
   }
 
   private void useTemplate(String detectedType, String definition) {

@@ -216,6 +216,32 @@ final class GenerationIndependenceTest {
     assertThat(response.findValuesAsString("_id")).containsExactly("0", "1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "float,0.1",
+    "float,0.0005",
+    "double,0.0005",
+    "double,12345678.5",
+    "boolean,true",
+    "date,2027-01-04T00:00:00.000Z"
+  })
+  void valueEqualsItsTextInAKeywordGeneration(String type, String text) throws IOException {
+    List<List<SearchableShard>> nodes =
+        List.of(List.of(openShard(type)), List.of(openShard("keyword")));
+    writeDocument(nodes.get(0).getFirst(), 0, "'" + text + "'");
+    writeDocument(nodes.get(1).getFirst(), 1, "'" + text + "'");
+
+    JsonNode response =
+        SearchableShard.searchNodes(
+            nodes, "{'aggs':{'a':{'terms':{'field':'v'}},'b':{'cardinality':{'field':'v'}}}}");
+    assertThat(response.findValuesAsString("key")).containsExactly(text);
+    assertThat(response.at("/aggregations/b/value").asInt()).isEqualTo(1);
+    if (TYPES.contains(type)) {
+      assertThat(SearchableShard.searchNodes(nodes, "{'collapse':{'field':'v'}}").findValues("_id"))
+          .hasSize(1);
+    }
+  }
+
   @Test
   void longKeysStayExactBesideAFloat() throws IOException {
     List<SearchableShard> generations = List.of(openShard("long"), openShard("float"));

@@ -296,6 +296,9 @@ final class PrimaryWrites {
       resubmitAfter(mappingUpdate.revalidation, submission);
       return;
     }
+    if (FeatureLevel.SAFETY_RULES.isActive(cluster)) {
+      writer.setFeatureLevel(FeatureLevel.SAFETY_RULES);
+    }
     writer.setEventRules(validation.eventRules());
     runTask(submission, submission.task, validation.index());
   }

@@ -60,10 +60,7 @@ final class CardinalityAggregation implements Aggregation {
       return source.openTermCounts(shard, leaf);
     }
     ColumnValues column = source.openColumn(shard, leaf);
-    LongFunction<Object> toKey = source.openDecoder(shard, leaf);
-    var hasher =
-        new ValueHasher(
-            source.mayConvertKeys(shard) ? value -> toKey.apply(value).toString() : toKey);
+    var hasher = new ValueHasher(source.openDistinctKeys(shard, leaf));
     return (docs, states, count) -> {
       int valueCount = column.readBatch(docs, count);
       for (int i = 0; i < valueCount; i++) {

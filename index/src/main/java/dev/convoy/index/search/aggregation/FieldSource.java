@@ -9,6 +9,7 @@ import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
+import dev.convoy.index.search.common.KeywordText;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
@@ -231,6 +232,19 @@ final class FieldSource {
         keywords == null || id == MISSING_TERM_ID
             ? Objects.requireNonNull(missingValue)
             : Values.decodeTerm(type, keywords.readTerm((int) id));
+  }
+
+  /**
+   * Like {@link #openDecoder}, for keys that are hashed and so cannot be converted in the merge.
+   */
+  LongFunction<Object> openDistinctKeys(ShardContext shard, LeafReaderContext leaf) {
+    LongFunction<Object> toKey = openDecoder(shard, leaf);
+    if (!mayConvertKeys(shard)) {
+      return toKey;
+    }
+    KeywordText text = shard.lookup.findKeywordText(name);
+    return value ->
+        text == null ? toKey.apply(value).toString() : text.formatDistinctKey(toKey.apply(value));
   }
 
   /** Returns the text form of a date or boolean, or null for other types. */

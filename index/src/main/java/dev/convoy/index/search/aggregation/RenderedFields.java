@@ -4,6 +4,7 @@ import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.Fields;
+import dev.convoy.index.search.common.KeywordText;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class RenderedFields {
   private final FieldDefinitions matched;
   private final FieldDefinitions target;
   private final Map<String, Optional<MappedField>> selected = new HashMap<>();
+  private final Map<String, KeywordText> keywordTexts = new HashMap<>();
 
   /** {@code target} is null if the searched indices have one mapping. */
   public RenderedFields(FieldDefinitions matched, @Nullable FieldDefinitions target) {
@@ -34,23 +36,9 @@ public final class RenderedFields {
 
   /** Returns a key of an index in which a field that is rendered as a keyword has another type. */
   String convertToKeyword(String name, Object key) {
-    List<MappedField> numeric =
-        listMatched(name).stream().filter(field -> field.type().isStoredAsLong()).toList();
-    if (key instanceof Long number && !numeric.isEmpty()) {
-      FieldType type = Fields.findCommonType(numeric);
-      if (type == FieldType.DATE) {
-        return numeric.stream()
-            .filter(field -> field.type() == type)
-            .findFirst()
-            .orElseThrow()
-            .dateFormat()
-            .formatMillis(number);
-      }
-      if (type == FieldType.BOOLEAN) {
-        return Boolean.toString(number != 0);
-      }
-    }
-    return key.toString();
+    return keywordTexts
+        .computeIfAbsent(name, _ -> KeywordText.of(listMatched(name)))
+        .formatKey(key);
   }
 
   private Optional<MappedField> selectField(String name) {

@@ -17,9 +17,25 @@ import java.util.Map;
  */
 public final class FieldDefinitions {
   private final Map<String, List<MappedField>> definitionsByName = new HashMap<>();
+  private final boolean usesKeywordText;
+
+  public FieldDefinitions() {
+    this(false);
+  }
+
+  /**
+   * {@code usesKeywordText} requires that every node of the search supports {@link KeywordText}.
+   */
+  public FieldDefinitions(boolean usesKeywordText) {
+    this.usesKeywordText = usesKeywordText;
+  }
 
   public static FieldDefinitions readFrom(ByteReader input) {
-    var fields = new FieldDefinitions();
+    return readFrom(input, false);
+  }
+
+  public static FieldDefinitions readFrom(ByteReader input, boolean usesKeywordText) {
+    var fields = new FieldDefinitions(usesKeywordText);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       String name = input.readString();
       FieldType type = FieldType.findByJsonName(input.readString().toLowerCase(Locale.ROOT));
@@ -43,6 +59,11 @@ public final class FieldDefinitions {
       output.writeString(
           field.dateFormat().equals(DateFormat.DEFAULT) ? "" : field.dateFormat().getPattern());
     }
+  }
+
+  /** The request carries this as a flag; {@link #writeTo} omits it. */
+  public boolean usesKeywordText() {
+    return usesKeywordText;
   }
 
   public void add(MappedField field) {

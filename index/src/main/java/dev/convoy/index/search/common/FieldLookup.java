@@ -21,12 +21,21 @@ import org.jspecify.annotations.Nullable;
 public final class FieldLookup {
   private final Mapping mapping;
   private final @Nullable Function<String, List<MappedField>> targetDefinitions;
+  private final boolean usesKeywordText;
   private final Map<String, ConvoyException> mismatches = new LinkedHashMap<>();
   private final FieldDefinitions aggregatedFields = new FieldDefinitions();
 
   /** {@code targetDefinitions} is null if the target has no other mapping. */
   public FieldLookup(
       Mapping mapping, @Nullable Function<String, List<MappedField>> targetDefinitions) {
+    this(mapping, targetDefinitions, false);
+  }
+
+  public FieldLookup(
+      Mapping mapping,
+      @Nullable Function<String, List<MappedField>> targetDefinitions,
+      boolean usesKeywordText) {
+    this.usesKeywordText = usesKeywordText;
     this.mapping = mapping;
     this.targetDefinitions = targetDefinitions;
   }
@@ -38,6 +47,16 @@ public final class FieldLookup {
   /** Returns a field's definitions in the target, newest first, or none if it has one mapping. */
   public List<MappedField> listTargetDefinitions(String name) {
     return targetDefinitions == null ? List.of() : targetDefinitions.apply(name);
+  }
+
+  /**
+   * Returns null unless the target maps {@code name} as a keyword and every node converts alike.
+   */
+  public @Nullable KeywordText findKeywordText(String name) {
+    List<MappedField> definitions = usesKeywordText ? listTargetDefinitions(name) : List.of();
+    return definitions.stream().anyMatch(field -> field.type() == FieldType.KEYWORD)
+        ? KeywordText.of(definitions)
+        : null;
   }
 
   /** Returns a definition that also parses a request's dates in the other mappings' formats. */

@@ -8,6 +8,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
+import java.math.BigDecimal;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -72,7 +73,7 @@ public final class Values {
       double number = ((Number) value).doubleValue();
       return number == (double) (long) number
           ? Long.toString((long) number)
-          : Double.toString(number);
+          : BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
     }
     return value.toString();
   }

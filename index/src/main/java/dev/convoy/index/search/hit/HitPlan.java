@@ -9,6 +9,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
+import dev.convoy.index.search.common.KeywordText;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
@@ -31,6 +32,7 @@ public final class HitPlan {
   private final HitRequest request;
   private final List<SortSource> sources = new ArrayList<>();
   private final @Nullable MappedField collapseField;
+  private final boolean collapsesFloatsAsText;
   private final @Nullable Object[] afterValues;
   private final @Nullable Hit cursor;
   private final boolean isNewestFirst;
@@ -58,6 +60,8 @@ public final class HitPlan {
     }
     String collapseName = request.collapseField();
     collapseField = collapseName == null ? null : resolveCollapseField(lookup, collapseName);
+    KeywordText collapseText = collapseName == null ? null : lookup.findKeywordText(collapseName);
+    collapsesFloatsAsText = collapseText != null && collapseText.type() == FieldType.FLOAT;
     SortKey first = request.sort().getFirst();
     MappedField firstField = lookup.getMapping().findField(first.field());
     isNewestFirst =
@@ -158,8 +162,13 @@ public final class HitPlan {
       return doc -> keywords == null ? null : keywords.readExtreme(doc, false);
     }
     SortedNumericDocValues numbers = DocValues.getSortedNumeric(reader, field.name());
-    return doc ->
-        numbers.advanceExact(doc) ? Values.decode(field.type(), numbers.nextValue()) : null;
+    return doc -> {
+      Object key =
+          numbers.advanceExact(doc) ? Values.decode(field.type(), numbers.nextValue()) : null;
+      return collapsesFloatsAsText && key instanceof Float number
+          ? KeywordText.widenByDecimal(number)
+          : key;
+    };
   }
 
   /** Collects the documents of one segment, in any order. */

@@ -1,0 +1,81 @@
+package dev.convoy.index.write;
+
+import static dev.convoy.index.write.InMemoryShard.toJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.index.mapping.DateFormat;
+import dev.convoy.model.Branch;
+import dev.convoy.model.format.FeatureLevel;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ZoneNameTest {
+  private static final DateFormat FORMAT = DateFormat.of("yyyy-MM-dd HH:mm [XXX ]z");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BST", "IST", "MST", "AEDT"})
+  void rejectsANameThatItsZoneDoesNotHaveAtThatTime(String name) {
+    assertThat(FORMAT.canParse("2024-07-15 10:00 " + name)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Z", "UTC", "EST", "CET", "PT", "Europe/London", "+01:00 BST"})
+  void acceptsOffsetsGenericNamesAndTheNamesOfOpenSearch(String name) {
+    assertThat(FORMAT.canParse("2024-07-15 10:00 " + name)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2024-11-03 01:30 PDT", "2024-11-03 01:30 PST"})
+  void acceptsBothNamesOfARepeatedHour(String text) {
+    assertThat(FORMAT.canParse(text)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z", "zzzz", "v", "vvvv"})
+  void acceptsWhatItPrints(String zonePattern) {
+    DateFormat format = DateFormat.of("MMMM d yyyy HH:mm " + zonePattern);
+    for (String zone : List.of("UTC", "GMT", "America/Denver", "Europe/Berlin", "Asia/Tokyo")) {
+      for (String instant : List.of("2024-01-15T10:00:00Z", "2024-07-15T10:00:00Z")) {
+        long millis = Instant.parse(instant).toEpochMilli();
+        assertThat(format.parseMillis(format.formatMillis(millis, ZoneId.of(zone))))
+            .isEqualTo(millis);
+      }
+    }
+  }
+
+  @Test
+  void valueLoggedBeforeTheLevelKeepsItsMeaning() {
+    InMemoryShard shard = openShard(true);
+    long earlierSeqNo = appendDate(shard);
+    shard.writer.setFeatureLevel(FeatureLevel.SAFETY_RULES);
+    long laterSeqNo = appendDate(shard);
+    shard.restart(1);
+
+    assertThat(shard.readValues(earlierSeqNo)).containsExactly("at=1721037600000");
+    assertThat(shard.readValues(laterSeqNo)).isEmpty();
+  }
+
+  @Test
+  void primaryRejectsTheDocument() {
+    InMemoryShard shard = openShard(false);
+    shard.writer.setFeatureLevel(FeatureLevel.SAFETY_RULES);
+    assertThatThrownBy(() -> appendDate(shard)).hasMessageContaining("failed to parse field [at]");
+  }
+
+  private static InMemoryShard openShard(boolean ignoreMalformed) {
+    String mapping = "{'properties':{'at':{'type':'date','format':'%s','ignore_malformed':%s}}}";
+    var shard = new InMemoryShard(toJson(mapping.formatted(FORMAT.getPattern(), ignoreMalformed)));
+    shard.writer.enterBranch(new Branch(1, Branch.MIN_INCARNATION));
+    return shard;
+  }
+
+  private static long appendDate(InMemoryShard shard) {
+    return shard.appendDocument(toJson("{'at':'2024-07-15 10:00 BST'}").getBytes(UTF_8));
+  }
+}
