@@ -196,7 +196,7 @@ final class StructureParser {
     } else if (names.size() == 1) {
       inferFromValue(path);
     } else {
-      if (!dynamicFields.has(path)) {
+      if (!dynamicFields.has(path) && !parser.hasToken(JsonToken.VALUE_NULL)) {
         addDynamicField(path, mapping.getDynamicRules().inferObjectDefinition(path));
       }
       parser.skipChildren();

@@ -120,7 +120,9 @@ public final class ValueConverter {
       }
     } catch (MalformedValueException e) {
       boolean isRequired = requiresTimestamp && field.name().equals(Mapping.TIMESTAMP_FIELD);
-      if (validating && (isRequired || !field.ignoreMalformed())) {
+      // A null is valid even if the mapping's null_value is not.
+      boolean isNull = !binding.quoted() && text[start] == 'n';
+      if (validating && (isRequired || !(field.ignoreMalformed() || isNull))) {
         String preview = new String(text, start, Math.min(end - start, MAX_PREVIEW_BYTES), UTF_8);
         throw createError(
             field, "%.400s. Preview of field's value: '%s'".formatted(e.getMessage(), preview));

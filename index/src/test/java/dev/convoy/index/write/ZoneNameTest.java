@@ -69,8 +69,11 @@ final class ZoneNameTest {
   }
 
   private static InMemoryShard openShard(boolean ignoreMalformed) {
-    String mapping = "{'properties':{'at':{'type':'date','format':'%s','ignore_malformed':%s}}}";
-    var shard = new InMemoryShard(toJson(mapping.formatted(FORMAT.getPattern(), ignoreMalformed)));
+    var shard =
+        new InMemoryShard(
+            toJson(
+                "{'properties':{'at':{'type':'date','format':'%s','ignore_malformed':%s}}}"
+                    .formatted(FORMAT.getPattern(), ignoreMalformed)));
     shard.writer.enterBranch(new Branch(1, Branch.MIN_INCARNATION));
     return shard;
   }

@@ -63,7 +63,9 @@ final class ExpiringContexts<V> {
                 (_, context) ->
                     new Context<>(
                         context.value,
-                        pin.keepAlive().isZero() ? context.keepAlive : pin.keepAlive()));
+                        pin.keepAlive().compareTo(context.keepAlive) < 0
+                            ? context.keepAlive
+                            : pin.keepAlive()));
     if (renewed == null) {
       throw Pin.createMissingError();
     }

@@ -11,7 +11,7 @@ import java.util.UUID;
 /**
  * Identifies the snapshots that a point in time holds on each node.
  *
- * @param keepAlive how long they stay from now on; zero repeats the previous duration
+ * @param keepAlive how long they stay from now on; a longer previous duration is repeated
  */
 record Pin(UUID id, Duration keepAlive) {
   private static final Duration MAX_KEEP_ALIVE = Duration.ofHours(24);

@@ -143,6 +143,21 @@ final class QueryStringCompiler extends QueryParser {
       @Nullable String upper,
       boolean includesLower,
       boolean includesUpper) {
+    // The parser opens a bound only for an unquoted asterisk.
+    return createRange(
+        field,
+        "*".equals(lower) ? null : lower,
+        "*".equals(upper) ? null : upper,
+        includesLower,
+        includesUpper);
+  }
+
+  private @Nullable Query createRange(
+      String field,
+      @Nullable String lower,
+      @Nullable String upper,
+      boolean includesLower,
+      boolean includesUpper) {
     return combineLenientFields(
         field,
         name ->
@@ -260,8 +275,8 @@ final class QueryStringCompiler extends QueryParser {
     boolean inclusive = text.length() > 2 && text.charAt(1) == '=';
     String value = text.substring(inclusive ? 2 : 1);
     return text.startsWith(">")
-        ? getRangeQuery(field, value, null, inclusive, true)
-        : getRangeQuery(field, null, value, true, inclusive);
+        ? createRange(field, value, null, inclusive, true)
+        : createRange(field, null, value, true, inclusive);
   }
 
   /**
