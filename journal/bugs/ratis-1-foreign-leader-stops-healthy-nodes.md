@@ -1,6 +1,6 @@
 # ratis-1: healthy nodes exit when a controller's address leads another cluster
 
-Status: open
+Status: fixed
 
 Found by a model tester of the controllers. Kind: crash. Trigger: a cluster has grown from one controller to three. The first loses its disk, and starts
 empty with its original file, which lists only itself, before the Raft leader reaches it.
@@ -21,10 +21,14 @@ status 70: "the controllers' metadata does not follow version 13". A restarted o
 
 By reading, a `CommandRequest` names no cluster either, so the foreign leader can run a healthy node's catalog change, which is then acknowledged.
 
-## Proposed fix, untested
+## Fix
 
-Send the cluster UUID with commands too. A leader answers a fetch, command or registration of another UUID as a non-leader, so that the sender tries
-the next controller. An only member that gets Raft messages of another cluster UUID reports that in its health.
+Commands and fetches carry `SenderCluster`: the node's cluster UUID, from its state or disk, and the controllers that it knows. A leader of another UUID
+runs no command for it, and answers as a non-leader. It refuses a fetch or registration for good only if its members are a majority of those
+controllers. A heartbeat of another UUID gets no lease or term, and keeps no session alive. An only member that another cluster lists as a member
+reports that as its problem.
+
+Cost: a few dozen bytes per request. The empty node still founds a cluster of its own, as its file tells it to, and answers its own clients from it.
 
 ## Test
 

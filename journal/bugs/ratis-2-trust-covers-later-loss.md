@@ -1,6 +1,6 @@
 # ratis-2: an earlier `_trust_local_log` accepts a later loss of metadata
 
-Status: open
+Status: fixed
 
 Found by a model tester of the controllers, as a gap in the fix of [ledger-4](ledger-4-empty-controllers-elect-outdated-log.md). Kind: lost data, unreported.
 Trigger: a controller that once got the call has kept running. It falls behind, and the other two lose their disks.
@@ -18,9 +18,11 @@ outdated catalog, and an index with 100 acknowledged events gets 404. Without th
 
 `VoteGuard.isDiskTrusted` is never cleared, so `mayCountVote` counts the votes of empty logs until the process stops. The manual states that duration.
 
-## Proposed fix, untested
+## Fix
 
-Keep the poll complete, but end the trust in empty votes once the controller has applied an entry of a term that began after the call.
+`VoteGuard` remembers the log's last entry at the call, and counts the votes of empty logs only until a later entry has been applied. The poll stays complete.
+
+Cost: each loss needs its own call. `VoteGuardTest.commitAfterTrustDiskEndsTheCountingOfEmptyLogs` covers the rule.
 
 ## Test
 

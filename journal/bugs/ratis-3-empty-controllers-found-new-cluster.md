@@ -1,6 +1,6 @@
 # ratis-3: four empty controllers of five found a new cluster beside the survivor
 
-Status: open
+Status: fixed
 
 Found by a model tester of the controllers. Kind: lost data. Trigger: four of five controllers lose their disks. One starts while the survivor
 answers, and the other three while it is paused.
@@ -19,10 +19,12 @@ Without a call, the four run an empty cluster with a new UUID, and an existing i
 Founding needs an answer from every controller, but `RaftSupervisor.discoverGroup` also takes the group from a peer whose own log is empty. The three
 later controllers complete their polls with empty logs alone. Only the first has heard the survivor, and they do not need its vote.
 
-## Proposed fix, untested
+## Fix
 
-A controller that requires an existing log says so in its answer to a poll, and the receiver calls `VoteGuard.requireExistingLog`. The first controller
-must also store that, because it keeps the group across a restart. Or support a candidate with an empty log only once every member has answered.
+A poll that has seen only empty logs, the local one included, is complete only once every member has answered. That also holds after a restart, and needs
+no stored flag.
+
+Cost: the first election of five controllers waits until each voter has heard all the others. `VoteGuardTest.pollOfEmptyLogsRequiresEveryMember` covers the rule.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # ratis-4: if a revival is not stored at its first election, a returning controller keeps the abandoned metadata
 
-Status: open
+Status: fixed
 
 Found by a model tester of the controllers, as a gap in the fix of [operator-4](operator-4-trust-local-log-splits-state.md). Kind: outage.
 Trigger: the winner of an election after `_trust_local_log` cannot write `raft/members` for a few seconds. By reading, a crash before that write has the same effect.
@@ -22,10 +22,12 @@ next election proposes a revival whose base is that entry. Its term exceeds the 
 
 Health is green because `RaftMember.listLaggingFollowers` tolerates a lag of 200 entries for any time.
 
-## Proposed fix, untested
+## Fix
 
-`LOCAL_OUTDATED` also requires that the last index is not above the base index, and that the base's term is one in which the winner has committed or
-followed. Report a follower whose match index has not advanced for seconds.
+`RaftMember.findRevivalBase` skips the uncommitted configuration entries with which the log's last terms begin. It reads them from the log, so a restart
+makes no difference. The base is never below a counted voter's last entry, so that the voters can join the revival. No cost.
+
+Health still tolerates a lag of 200 entries for any time.
 
 ## Test
 

@@ -73,6 +73,11 @@ public final class MetadataRollbacks {
     return position.getVersion() == 0 || findAncestry(state, position) == Ancestry.FOLLOWED;
   }
 
+  /** Returns whether a node's {@code clusterUuid} is known and is not that of {@code state}. */
+  public static boolean isOtherCluster(ClusterState state, String clusterUuid) {
+    return !clusterUuid.isEmpty() && !clusterUuid.equals(Boots.getOriginalUuid(state.cluster()));
+  }
+
   /** Returns whether an operator has accepted a rollback since {@code position}. */
   public static boolean isAcceptedSince(ClusterState state, MetadataPosition position) {
     return state.cluster().getHistory().getAcceptanceNumber() > position.getAcceptanceNumber();

@@ -42,7 +42,11 @@ public final class VoteGuard {
   private long highestTerm;
   private long localTerm;
   private boolean hasSeenCommit;
+  private boolean hasSeenLog;
   private boolean isDiskTrusted;
+
+  /** The local log's last entry at {@link #trustDisk}. Null once a later entry has committed. */
+  private @Nullable LogEntryId trustedEntry;
 
   /** Abstains until {@link #recordLocalLog} has been called and the poll is complete. */
   public VoteGuard(String nodeName) {
@@ -85,6 +89,7 @@ public final class VoteGuard {
       LogEntryId lastEntry,
       @Nullable RaftStopRecord storedStop) {
     localTerm = term;
+    hasSeenLog |= !lastEntry.isEmptyLog();
     hasSeenCommit = !lastEntry.isEmptyLog() && !identity.getClusterUuid().isEmpty();
     if (lastEntry.compareTo(membersEntry) >= 0) {
       members = Set.copyOf(localMembers);
@@ -103,6 +108,7 @@ public final class VoteGuard {
     }
     LogEntryId lastEntry = LogEntryId.fromStatus(status);
     polledPeers.add(name);
+    hasSeenLog |= !lastEntry.isEmptyLog();
     if (!lastEntry.isEmptyLog() || !status.getMember().getIdentity().getClusterUuid().isEmpty()) {
       peersWithData.add(name);
     }
@@ -133,7 +139,20 @@ public final class VoteGuard {
 
   /** Ends the poll on an operator's word. What the answers so far have shown still applies. */
   public synchronized void trustDisk() {
+    trustDisk(LogEntryId.NONE);
+  }
+
+  /** As {@link #trustDisk()}, for a running member whose log ends at {@code lastEntry}. */
+  public synchronized void trustDisk(LogEntryId lastEntry) {
     isDiskTrusted = true;
+    trustedEntry = lastEntry;
+  }
+
+  /** A commit after {@link #trustDisk} ends the outage for which the operator accepted a loss. */
+  public synchronized void recordAppliedEntry(LogEntryId appliedEntry) {
+    if (trustedEntry != null && appliedEntry.compareTo(trustedEntry) > 0) {
+      trustedEntry = null;
+    }
   }
 
   public synchronized boolean isDiskTrusted() {
@@ -156,7 +175,7 @@ public final class VoteGuard {
    * @param identity of the local files; it has a cluster UUID once they have seen a commit
    */
   public synchronized boolean mayCountVote(RaftIdentity identity, LogEntryId voterEntry) {
-    return !voterEntry.isEmptyLog() || isDiskTrusted || identity.getClusterUuid().isEmpty();
+    return !voterEntry.isEmptyLog() || trustedEntry != null || identity.getClusterUuid().isEmpty();
   }
 
   /** Returns whether this candidate's election with that voter rests on {@link #trustDisk}. */
@@ -222,7 +241,9 @@ public final class VoteGuard {
 
   private long countMissingAnswers(Set<String> peers) {
     int memberCount = members.size() + (members.contains(nodeName) ? 0 : 1);
-    return getRequiredPeerCount(memberCount) - peers.stream().filter(members::contains).count();
+    // Empty logs would found a new cluster, although a silent member may hold the existing one.
+    int requiredCount = hasSeenLog ? getRequiredPeerCount(memberCount) : memberCount - 1;
+    return requiredCount - peers.stream().filter(members::contains).count();
   }
 
   private static int getRequiredPeerCount(int memberCount) {

@@ -81,6 +81,39 @@ class VoteGuardTest {
   }
 
   @Test
+  void commitAfterTrustDiskEndsTheCountingOfEmptyLogs() {
+    var guard = new VoteGuard("a");
+    guard.trustDisk(new LogEntryId(1, 5));
+    guard.recordAppliedEntry(new LogEntryId(1, 5));
+    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE)).isTrue();
+
+    guard.recordAppliedEntry(new LogEntryId(1, 6));
+    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE)).isFalse();
+    assertThat(guard.isPollComplete()).isTrue();
+
+    guard.trustDisk(new LogEntryId(1, 6));
+    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE)).isTrue();
+  }
+
+  @Test
+  void pollOfEmptyLogsRequiresEveryMember() {
+    var guard = new VoteGuard("a");
+    guard.recordLocalLog(
+        RaftIdentity.getDefaultInstance(),
+        List.of("a", "b", "c", "d", "e"),
+        0,
+        LogEntryId.NONE,
+        null);
+    ControllerStatus emptyLog = ControllerStatus.newBuilder().setLastLogIndex(-1).build();
+    List.of("b", "c", "d").forEach(name -> guard.recordPeer(name, emptyLog));
+    assertThat(guard.maySupport(LogEntryId.NONE, 1, false)).isFalse();
+
+    guard.recordPeer("e", emptyLog);
+
+    assertThat(guard.maySupport(LogEntryId.NONE, 1, false)).isTrue();
+  }
+
+  @Test
   void oldDiskPollsTheMembersOfTheBestLog() {
     var guard = new VoteGuard("a");
     guard.recordLocalLog(IDENTITY, List.of("a", "b", "c"), 1, new LogEntryId(1, 5), null);

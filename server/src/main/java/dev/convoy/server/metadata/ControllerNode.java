@@ -7,6 +7,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandRequest;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.model.proto.SenderCluster;
 import dev.convoy.protocol.controller.ControllerMembership;
 import dev.convoy.protocol.controller.FailureDetector;
 import dev.convoy.protocol.controller.Leadership;
@@ -118,8 +119,24 @@ final class ControllerNode implements Closeable {
     if (raft == null || raft.getLeaderTerm() == 0) {
       return supervisor.findProblem();
     }
+    String foreignMembership = supervisor.findForeignMembership();
+    if (foreignMembership != null) {
+      return foreignMembership;
+    }
     return ControllerMembership.findProblem(
         history.getState(), raft.getMembers(), raft.listLaggingFollowers());
+  }
+
+  boolean isOtherCluster(SenderCluster sender) {
+    return MetadataRollbacks.isOtherCluster(history.getState(), sender.getUuid());
+  }
+
+  /** Returns whether most controllers of {@code sender} are members here, so no other can lead. */
+  boolean hasMajorityOf(SenderCluster sender) {
+    RaftMember raft = supervisor.findMember();
+    return raft != null
+        && sender.getControllersList().stream().filter(raft.getMembers()::contains).count()
+            > sender.getControllersCount() / 2;
   }
 
   void trustDisk() {
@@ -134,6 +151,12 @@ final class ControllerNode implements Closeable {
     controllers.recordMessage(sender.node(), sender.address());
     if (heartbeat.getNode().isEmpty()) {
       return handleProbe(sender, heartbeat);
+    }
+    if (history.getState().version() > 0
+        && MetadataRollbacks.isOtherCluster(
+            history.getState(), heartbeat.getPosition().getClusterUuid())) {
+      // Session ids and Raft terms of two clusters are not comparable.
+      return ControllerStatus.getDefaultInstance();
     }
     if (heartbeat.getSessionId() != 0) {
       detector.recordHeartbeat(heartbeat.getNode(), heartbeat.getSessionId(), System.nanoTime());

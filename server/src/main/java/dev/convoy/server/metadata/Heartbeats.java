@@ -92,7 +92,9 @@ final class Heartbeats {
             .setSessionId(previousWasAnswered ? sessionId : 0)
             .setLeaseHolderId(replica.getLeaseHolderId())
             .setStateVersion(state.version())
-            .setPosition(MetadataRollbacks.getPosition(state))
+            .setPosition(
+                MetadataRollbacks.getPosition(state).toBuilder()
+                    .setClusterUuid(replica.getClusterUuid()))
             .build()
             .toByteArray();
     long sentAtNanos = System.nanoTime();

@@ -16,6 +16,7 @@ import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.model.proto.Promotion;
 import dev.convoy.model.proto.RegisterNode;
+import dev.convoy.model.proto.SenderCluster;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.ShardSurveyRequest;
 import dev.convoy.protocol.failover.ManualPromotion;
@@ -85,7 +86,7 @@ public final class MetadataNode implements MetadataService, Closeable {
                 config, diskClusterUuid, controllers, transport, suspensions, executors)
             : null;
     client = new LeaderClient(transport, List.copyOf(controllers.getAddresses().values()));
-    replica = new StateReplica(client, executors);
+    replica = new StateReplica(client, diskClusterUuid, controllers, executors);
     heartbeats =
         new Heartbeats(
             config.nodeName(),
@@ -311,10 +312,13 @@ public final class MetadataNode implements MetadataService, Closeable {
         Action.CONTROLLER_COMMAND,
         (_, payload) ->
             callLeader(
-                session ->
-                    session
-                        .execute(MetadataCodec.parse(CommandRequest.parser(), payload))
-                        .thenApply(CommandResult::toByteArray)));
+                session -> {
+                  CommandRequest request = MetadataCodec.parse(CommandRequest.parser(), payload);
+                  return mustRedirect(
+                          request.getSenderCluster(), request.getCommand().hasRegisterNode())
+                      ? createRedirect()
+                      : session.execute(request).thenApply(CommandResult::toByteArray);
+                }));
     transport.registerRequestHandler(
         Action.METADATA_FETCH,
         (_, payload) ->
@@ -322,7 +326,9 @@ public final class MetadataNode implements MetadataService, Closeable {
                 session -> {
                   MetadataFetchRequest request =
                       MetadataCodec.parse(MetadataFetchRequest.parser(), payload);
-                  return requireNonNull(controller).getPublisher().fetchState(session, request);
+                  return mustRedirect(request.getSenderCluster(), true)
+                      ? createRedirect()
+                      : requireNonNull(controller).getPublisher().fetchState(session, request);
                 }));
     transport.registerRequestHandler(
         Action.CATALOG_FETCH,
@@ -341,6 +347,21 @@ public final class MetadataNode implements MetadataService, Closeable {
                     session
                         .handleFailoverRequest(parseFailoverRequest(sender, payload))
                         .thenApply(FailoverMessage::toByteArray)));
+  }
+
+  /**
+   * Returns whether {@code sender} belongs to another cluster and must try its other controllers.
+   *
+   * @param hasIdentityCheck whether the request's handler refuses another cluster itself. That
+   *     stops the sender, which is right only if this cluster has replaced its controllers.
+   */
+  private boolean mustRedirect(SenderCluster sender, boolean hasIdentityCheck) {
+    return requireNonNull(controller).isOtherCluster(sender)
+        && !(hasIdentityCheck && controller.hasMajorityOf(sender));
+  }
+
+  private static CompletableFuture<byte[]> createRedirect() {
+    return CompletableFuture.failedFuture(new NotLeaderResponse(List.of()).toError());
   }
 
   private ControllerStatus answerHeartbeat(Peer sender, ControllerHeartbeat heartbeat) {

@@ -31,6 +31,7 @@ import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -50,6 +51,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -286,6 +288,32 @@ final class RaftMember implements Closeable {
         Objects.requireNonNullElse(
             division.getRaftLog().getLastEntryTermIndex(), stateMachine.getLastAppliedTermIndex());
     return new LogEntryId(entry.getTerm(), entry.getIndex());
+  }
+
+  LogEntryId getLastAppliedEntry() {
+    TermIndex entry = stateMachine.getLastAppliedTermIndex();
+    return new LogEntryId(entry.getTerm(), entry.getIndex());
+  }
+
+  /**
+   * Returns {@code lastEntry}, or the entry before the uncommitted configuration entries with which
+   * the log's last terms begin. Ratis appends one before a revival is stored, so its term does not
+   * prove that the log holds the commits of earlier terms.
+   */
+  LogEntryId findRevivalBase(LogEntryId lastEntry) throws IOException {
+    RaftLog log = division.getRaftLog();
+    LogEntryId base = lastEntry;
+    while (base.index() > Math.max(0, log.getLastCommittedIndex())) {
+      LogEntryProto entry = log.get(base.index());
+      TermIndex previous =
+          Objects.requireNonNullElse(
+              log.getTermIndex(base.index() - 1), stateMachine.getLastAppliedTermIndex());
+      if (entry == null || !entry.hasConfigurationEntry() || previous.getTerm() >= base.term()) {
+        break;
+      }
+      base = new LogEntryId(previous.getTerm(), previous.getIndex());
+    }
+    return base;
   }
 
   /**

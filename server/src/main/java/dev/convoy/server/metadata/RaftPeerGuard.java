@@ -73,15 +73,19 @@ final class RaftPeerGuard {
 
   /**
    * Records that this controller's election in {@code term} may rest on an operator's word. A vote
-   * that arrives after the election was won has not contributed to it.
+   * that arrives after the election was won has not contributed to it. The greatest {@code
+   * baseEntry} of the votes applies.
    */
-  synchronized void recordTrustedVote(long term, LogEntryId lastEntry) {
+  synchronized void recordTrustedVote(long term, LogEntryId baseEntry) {
     if (directory.isActive(FeatureLevel.SAFETY_RULES)
         && term > lastLedTerm
-        && (proposedRevival == null || proposedRevival.getTerm() < term)) {
+        && (proposedRevival == null
+            || proposedRevival.getTerm() < term
+            || (proposedRevival.getTerm() == term
+                && baseEntry.index() > proposedRevival.getBaseIndex()))) {
       proposedRevival =
           RaftIdentities.createRevival(
-              getIdentity().getRevival(), new SecureRandom().nextLong(), term, lastEntry);
+              getIdentity().getRevival(), new SecureRandom().nextLong(), term, baseEntry);
     }
   }
 

@@ -112,6 +112,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     LogEntryId lastEntry = getCandidateEntry(request);
     var voterEntry =
         new LogEntryId(reply.getLastEntry().getTerm(), reply.getLastEntry().getIndex());
+    voteGuard.recordAppliedEntry(getMember().getLastAppliedEntry());
     // Ratis's own check needs the commit index, which a restart without a snapshot resets.
     if (!voteGuard.mayCountVote(peerGuard.getIdentity(), voterEntry)) {
       reply.getServerReplyBuilder().setSuccess(false);
@@ -120,7 +121,9 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
         && reply.getServerReply().getSuccess()
         && (voteGuard.requiresRevival(lastEntry, voterEntry)
             || (voter != null && voter.getReliesOnTrust()))) {
-      peerGuard.recordTrustedVote(request.getCandidateTerm(), lastEntry);
+      LogEntryId baseEntry = getMember().findRevivalBase(lastEntry);
+      peerGuard.recordTrustedVote(
+          request.getCandidateTerm(), voterEntry.compareTo(baseEntry) > 0 ? voterEntry : baseEntry);
     }
     if (voteGuard.isDiskTrusted()) {
       // Ratis ignores a vote that names an empty log, but counts one that names none.

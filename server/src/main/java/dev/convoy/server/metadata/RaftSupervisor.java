@@ -119,6 +119,20 @@ final class RaftSupervisor implements Closeable {
             + current.getMembers();
   }
 
+  /** Returns a problem if this only member is also a member of another cluster, or null. */
+  @Nullable String findForeignMembership() {
+    for (Map.Entry<String, ControllerStatus> peer : boot.statusesByPeer.entrySet()) {
+      RaftMemberStatus status = peer.getValue().getMember();
+      if (isOfOtherCluster(peer.getValue())
+          && status.getMembersList().contains(nodeName)
+          && isOnlyMember()) {
+        return "the controller leads a cluster of its own, but [%s] lists it as a member of the cluster with UUID [%s]"
+            .formatted(peer.getKey(), status.getIdentity().getClusterUuid());
+      }
+    }
+    return null;
+  }
+
   /** Returns the response to a probe, or null if the log exists but cannot be read now. */
   ControllerStatus.@Nullable Builder describeLog() {
     RaftMember current = findMember();
@@ -148,7 +162,8 @@ final class RaftSupervisor implements Closeable {
   /** Lets the current boot vote without further answers, on an operator's word. */
   void trustDisk() {
     LOGGER.warn("an operator has declared this controller's Raft log current");
-    boot.voteGuard.trustDisk();
+    RaftMember current = findMember();
+    boot.voteGuard.trustDisk(current == null ? LogEntryId.NONE : current.getLastEntry());
   }
 
   /** Polls the other controllers, and starts the member if it does not run. May block on disk. */

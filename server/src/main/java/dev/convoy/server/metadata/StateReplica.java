@@ -5,6 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataFetchRequest;
+import dev.convoy.model.proto.SenderCluster;
 import dev.convoy.protocol.controller.ChangedKeys;
 import dev.convoy.protocol.controller.MetadataRollbacks;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -21,6 +22,8 @@ final class StateReplica implements Closeable {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
 
   private final LeaderClient client;
+  private final String diskClusterUuid;
+  private final ControllerDirectory controllers;
   private final Async thread;
   private final List<ListenerSubscription> subscriptions = new ArrayList<>();
   private final VersionWaiters waiters = new VersionWaiters();
@@ -28,13 +31,33 @@ final class StateReplica implements Closeable {
   private final CompletableFuture<ConvoyException> rollback = new CompletableFuture<>();
   private volatile ClusterState state = ClusterState.EMPTY;
 
-  StateReplica(LeaderClient client, NodeExecutors executors) {
+  StateReplica(
+      LeaderClient client,
+      String diskClusterUuid,
+      ControllerDirectory controllers,
+      NodeExecutors executors) {
+    this.diskClusterUuid = diskClusterUuid;
+    this.controllers = controllers;
     thread = new Async(executors, "metadata-listeners");
     this.client = client;
   }
 
   ClusterState getState() {
     return state;
+  }
+
+  /** Returns the cluster's original UUID, or "" if the node has neither a state nor data. */
+  String getClusterUuid() {
+    return state.version() == 0
+        ? diskClusterUuid
+        : MetadataRollbacks.getPosition(state).getClusterUuid();
+  }
+
+  SenderCluster describeCluster() {
+    return SenderCluster.newBuilder()
+        .setUuid(getClusterUuid())
+        .addAllControllers(controllers.getAddresses().keySet())
+        .build();
   }
 
   /** Returns the id under which this process holds the catalog lease. */
@@ -68,6 +91,7 @@ final class StateReplica implements Closeable {
     var request =
         MetadataFetchRequest.newBuilder()
             .setLeaseHolderId(leaseHolderId)
+            .setSenderCluster(describeCluster())
             .setKnownVersion(state.version())
             .setPosition(MetadataRollbacks.getPosition(state))
             .setMinVersion(Math.max(minVersion, state.version() + 1));
