@@ -1,7 +1,7 @@
 # Review of the checks that the restore and key fixes changed
 
 A model tester that wrote none of these changes compared each changed test, script and checker with its previous version. The commits are 129f743b (commit-1),
-07ca0e09 and 07ce7d40 (rollback-1), c659db01 (rollback-2) and f3f77b2c (keys-1 to keys-3). One checker became weaker. That verdict rests on a mutation, and the others on reading.
+07ca0e09 and 07ce7d40 (rollback-1), c659db01 (rollback-2) and f3f77b2c (keys-1 to keys-3). One checker became weaker, and `ReorderChecker` has since closed most of that gap. That verdict rests on a mutation, and the others on reading.
 
 | Check | Change | As strict as before? |
 |---|---|---|
@@ -28,3 +28,15 @@ whether or not the cluster was restored. With `--seed 5 --step 5 --count 60` it 
 
 To be as strict, the checker must accept a new origin only if the simulator's own record shows a restore of that region, and that the operation ran after every
 operation that it now outranks. The mutation should then join the simulator's mutation tests.
+
+## Later changes
+
+| Check | Change | As strict as before? |
+|---|---|---|
+| `ReorderChecker` | Accepts a new origin only if the region had logged the id on a higher branch before | Yes, for every id without such a forgotten write. The mutation now fails 15 of the 60 seeds, including the 10 above, and all 60 pass without it |
+| `MergeMutationTest` | One more mutation | Yes, by reading |
+| `SearchSchedulerTest` | Waits until the short search has left the queue before it advances the clock. The timeout runs in a separate thread | Yes, by reading. The wait establishes the test's precondition; the assertion and both timeouts keep their values |
+| `ControllerFixture` (27f45ffa) | A method is no longer private | Yes |
+
+One gap remains, by reading. Once an id has a forgotten write, `ReorderChecker` does not check what else the new origin outranks, so it would accept the removal of
+`ForgottenBranches.hasOtherLeaderSince`. It also does not distinguish equal ids of different indices. None of the 60 seeds reorders a write without the mutation.
