@@ -11,6 +11,7 @@ import dev.convoy.protocol.controller.CatalogChanges;
 import dev.convoy.protocol.controller.CatalogMirror;
 import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.controller.DeferredJoins;
 import dev.convoy.protocol.controller.DeletionHolders;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
@@ -106,6 +107,7 @@ public final class CatalogPoller {
     }
     Following.offerLocalIndices(transaction);
     PendingDeletions.deleteChecked(transaction);
+    DeferredJoins.startDueJoins(transaction);
   }
 
   private void checkResponseTimeout(Controller controller, String member) {

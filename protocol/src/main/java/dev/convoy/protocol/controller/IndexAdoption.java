@@ -121,6 +121,7 @@ final class IndexAdoption {
         Generations.mergeTimeRanges(transaction, remote);
         Generations.mergeWindow(transaction, source, remote);
         IndexMerges.inheritEndOfJoin(transaction, remote);
+        DeferredJoins.inheritStart(transaction, remote);
         mergeUnfollowedCopy(remote);
         TailSources.inheritDuplicateCheck(transaction, remote);
       }
@@ -327,7 +328,11 @@ final class IndexAdoption {
     IndexInfo.Builder index = convertIndex(remote);
     IndexInfo target = findMergeTarget(index.build(), remote.getMergedInto());
     if (target != null) {
-      index.setName(target.getName()).setMergedInto(target.getUuid()).clearPendingDeletion();
+      index.setName(target.getName()).setMergedInto(target.getUuid());
+      index.setIsJoinDeferred(DeferredJoins.shouldDefer(transaction.getCluster(), remote));
+      if (!index.getIsJoinDeferred()) {
+        index.clearPendingDeletion();
+      }
       if (isOffered(remote)) {
         JoinRecords.assignBranch(transaction, index);
       }

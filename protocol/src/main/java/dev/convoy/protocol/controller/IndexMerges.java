@@ -52,7 +52,7 @@ final class IndexMerges {
    */
   static void endJoinIfVisible(IndexInfo.Builder index) {
     if (index.getMergedInto() == 0) {
-      index.clearFromJoiner();
+      index.clearFromJoiner().clearIsJoinDeferred();
     }
   }
 
@@ -117,10 +117,27 @@ final class IndexMerges {
   /** Starts the merges into {@code target} again on a new leader, which may lack their results. */
   static void restartMerges(Transaction transaction, IndexInfo target) {
     for (long uuid : target.getMergedUuidsList()) {
-      for (int shard = 0; shard < target.getShardCount(); shard++) {
-        addSource(transaction, transaction.getIndex(uuid), shard);
-      }
+      restartMerge(transaction, transaction.getIndex(uuid));
     }
+  }
+
+  /** Makes {@code hidden} a new tail source of every shard of its target. */
+  static void restartMerge(Transaction transaction, IndexInfo hidden) {
+    for (int shard = 0; shard < hidden.getShardCount(); shard++) {
+      addSource(transaction, hidden, shard);
+    }
+  }
+
+  /** Call it on the leader before it deletes {@code hidden} without its target. */
+  static void cancelMerge(Transaction transaction, IndexInfo hidden) {
+    IndexInfo target = transaction.getIndex(hidden.getMergedInto());
+    for (ShardPlacement shard : transaction.listShards(target)) {
+      shard.getTailSourcesList().stream()
+          .filter(source -> source.getIndexUuid() == hidden.getUuid())
+          .findAny()
+          .ifPresent(source -> TailSources.remove(transaction, shard, source.getCluster()));
+    }
+    removeFromTarget(transaction, hidden);
   }
 
   private static boolean mayShareBranch(

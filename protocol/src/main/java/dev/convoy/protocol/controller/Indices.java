@@ -161,7 +161,9 @@ final class Indices {
   static void remove(Transaction transaction, IndexInfo index) {
     RunningClock.storeTime(transaction);
     transaction.removeIndex(index);
-    Aliases.removeDeletedTarget(transaction, index.getName());
+    if (ClusterState.isVisible(index)) {
+      Aliases.removeDeletedTarget(transaction, index.getName());
+    }
     Streams.pruneIndices(transaction, index.getStream());
   }
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Selects what {@link RetentionGuard} protects where two catalogs meet. A user who changes a policy
@@ -97,6 +98,7 @@ final class MergedRetention {
             isKnown.and(
                 index ->
                     coversPolicyName(marks, before, index)
+                        && !hasOutlivedPolicy(before, index)
                         && hasSamePolicy(before, index, transaction.getState())
                         && !mayHaveDeleted(source, transaction.getState(), index)))
         .applyGuard(guard);
@@ -282,6 +284,23 @@ final class MergedRetention {
         && PendingDeletions.findTombstone(merged, index)
             .filter(tombstone -> CatalogMarks.covers(getMarks(source), tombstone))
             .isPresent();
+  }
+
+  /**
+   * Returns whether the policy of {@code index} was deleted after the index got it. A policy in use
+   * cannot be deleted, so that cluster lacked this use, and a new policy of the name is not for it.
+   */
+  private static boolean hasOutlivedPolicy(ClusterState state, IndexInfo index) {
+    IndexInfo visible = state.indices().getOrDefault(index.getMergedInto(), index);
+    Resource.Kind kind = Resource.Kind.LIFECYCLE_POLICY;
+    String name = RetentionGuard.getEffectivePolicyName(state, index);
+    String policyKey =
+        ChangeKeys.forResource(Resource.newBuilder().setKind(kind).setName(name).build());
+    String settingKey = ChangeKeys.forSetting(visible.getUuid(), IndexSettings.LIFECYCLE_NAME);
+    IndexOrigin deletion = CatalogChanges.getOrigin(state, policyKey);
+    return state.findResource(kind, name) == null
+        && Stream.of(visible.getOrigin(), CatalogChanges.getOrigin(state, settingKey))
+            .allMatch(use -> CatalogMarks.ORIGIN_ORDER.compare(use, deletion) < 0);
   }
 
   /** Returns whether {@code marks} cover the last change of the policy name of {@code index}. */

@@ -50,21 +50,25 @@ public final class PendingDeletions {
 
   /**
    * Starts the deletion of what precedes {@code tombstone} in the stream or index {@code name}. An
-   * index stays if a later one is merged into it, because that one's writes may be in any member.
+   * index stays if a later one is merged into it, because that one's writes may be in any member. A
+   * hidden index is deleted alone only while its join is {@link DeferredJoins deferred}.
    */
   static void markTarget(Transaction transaction, String name, CatalogChange change) {
     IndexOrigin tombstone = change.getOrigin();
+    Stream.ofNullable(transaction.getState().indicesByName().get(name))
+        .flatMap(target -> target.getMergedUuidsList().stream())
+        .map(transaction::getIndex)
+        .filter(
+            hidden ->
+                hidden.getIsJoinDeferred() && !change.getIsExpiry() && needsMark(change, hidden))
+        .forEach(hidden -> markIndex(transaction, hidden, tombstone));
     StreamInfo stream = transaction.getState().streams().get(name);
     Stream<IndexInfo> indices =
         stream == null
             ? Stream.ofNullable(transaction.getState().indicesByName().get(name))
             : stream.getIndexUuidsList().stream().map(transaction::getIndex);
     indices
-        .filter(index -> appliesTo(change, index))
-        .filter(
-            index ->
-                CatalogMarks.ORIGIN_ORDER.compare(index.getPendingDeletion().getOrigin(), tombstone)
-                    < 0)
+        .filter(index -> needsMark(change, index))
         .filter(
             index ->
                 index.getMergedUuidsList().stream()
@@ -177,6 +181,12 @@ public final class PendingDeletions {
           state.indicesByName().values().stream()
               .filter(index -> index.getStream().isEmpty() && isChecked(transaction, index))
               .forEach(index -> DeletionHolders.removeIndex(transaction, index));
+          for (IndexInfo hidden : DeferredJoins.listIndices(transaction.getState())) {
+            if (isChecked(transaction, hidden)) {
+              IndexMerges.cancelMerge(transaction, hidden);
+              DeletionHolders.removeIndex(transaction, hidden);
+            }
+          }
           state.streams().values().forEach(stream -> deleteGenerations(transaction, stream));
         });
   }
@@ -203,6 +213,12 @@ public final class PendingDeletions {
     return !index.hasFollow()
         && index.getPendingDeletion().getCheckedShardsCount() == index.getShardCount()
         && !DeletionHolders.awaitsTail(transaction, index);
+  }
+
+  private static boolean needsMark(CatalogChange tombstone, IndexInfo index) {
+    IndexOrigin pending = index.getPendingDeletion().getOrigin();
+    return appliesTo(tombstone, index)
+        && CatalogMarks.ORIGIN_ORDER.compare(pending, tombstone.getOrigin()) < 0;
   }
 
   private static boolean appliesTo(CatalogChange tombstone, IndexInfo index) {

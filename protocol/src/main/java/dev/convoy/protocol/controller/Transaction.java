@@ -252,7 +252,10 @@ public final class Transaction {
     applyStep(step);
     CatalogChanges.recordInitialDeletion(this, index);
     removeOwnedChanges(ChangeKeys.forSetting(index.getUuid(), ""));
-    removeOwnedChanges(ChangeKeys.forAlias("", index.getName()));
+    // The name of a hidden index belongs to its target.
+    if (ClusterState.isVisible(index)) {
+      removeOwnedChanges(ChangeKeys.forAlias("", index.getName()));
+    }
     if (!Following.isReadOnly(getCluster(), index)) {
       index.getMergedUuidsList().forEach(uuid -> removeIndex(getIndex(uuid)));
       Following.retrySkippedNames(this);

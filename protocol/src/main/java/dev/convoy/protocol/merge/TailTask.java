@@ -40,6 +40,10 @@ public record TailTask(
     var tasks = new ArrayList<TailTask>();
     for (RemoteShard source : placement.getTailSourcesList()) {
       boolean isOtherIndex = source.getIndexUuid() != 0;
+      IndexInfo hidden = state.indices().get(source.getIndexUuid());
+      if (hidden != null && hidden.getIsJoinDeferred()) {
+        continue;
+      }
       ShardId sourceShardId =
           isOtherIndex ? new ShardId(source.getIndexUuid(), shardId.shard()) : shardId;
       String address =

@@ -439,6 +439,23 @@ class RetentionGuardTest extends TwoClusterTestCase {
     assertThat(getHours(home, stale)).isEqualTo(LONG);
   }
 
+  @Test
+  void recreatedPolicySparesAnIndexThatOutlivedItsDeletedPolicy() {
+    putPolicy(home, "policy", LONG);
+    createIndex(home, "orders", LIFECYCLE_NAME, "policy");
+    east.follow(home, "*");
+    home.advance(Duration.ofHours(LONG + 1));
+    deleteResource(home, Resource.Kind.LIFECYCLE_POLICY, "policy");
+    east.promote(2);
+    mergeChangesOfHome();
+    assertThat(getHours(east, "orders")).isEqualTo(UNLIMITED);
+
+    putPolicy(home, "policy", SHORT);
+    mergeChangesOfHome();
+
+    assertThat(getHours(east, "orders")).isEqualTo(UNLIMITED);
+  }
+
   private void putPlainPolicies() {
     putPolicy(home, "short", SHORT);
     putPolicy(home, "long", LONG);

@@ -1,0 +1,78 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import java.util.List;
+
+/**
+ * Defers the join of a {@link IndexMerges hidden index} while a former leader may have acknowledged
+ * its deletion, because a join cannot be undone. Its tails are recovered in the meantime.
+ */
+public final class DeferredJoins {
+  private DeferredJoins() {}
+
+  /** Starts the joins that no longer wait. Scans all indices while any is pending. */
+  public static void startDueJoins(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (cluster.getCatalog().getPendingIndexCount() == 0 || !Leadership.isLeader(cluster)) {
+      return;
+    }
+    for (IndexInfo hidden : listIndices(transaction.getState())) {
+      // A target with a pending deletion refuses writes until its joins have finished.
+      if (!hidden.hasPendingDeletion()
+          && (!awaitsTombstones(cluster)
+              || transaction.getIndex(hidden.getMergedInto()).hasPendingDeletion())) {
+        startJoin(transaction, hidden);
+      }
+    }
+  }
+
+  /** Returns whether the leader {@code cluster} adopts {@code remote} with a deferred join. */
+  static boolean shouldDefer(ClusterInfo cluster, IndexInfo remote) {
+    return ClusterState.isVisible(remote)
+        ? FeatureLevel.SAFETY_RULES.isActive(cluster)
+            && Completeness.mayLackCatalogChange(cluster)
+            && !remote.getFromJoiner()
+        : remote.getIsJoinDeferred();
+  }
+
+  /** Starts a join if a member's entry of a shared index shows that another leader has. */
+  static void inheritStart(Transaction transaction, IndexInfo remote) {
+    IndexInfo local = transaction.getIndex(remote.getUuid());
+    if (local.getIsJoinDeferred()
+        && remote.getMergedInto() == local.getMergedInto()
+        && !remote.getIsJoinDeferred()) {
+      startJoin(transaction, local);
+    }
+  }
+
+  /**
+   * Returns the hidden indices with a deferred join, if this cluster leads them and their targets.
+   */
+  static List<IndexInfo> listIndices(ClusterState state) {
+    return RoleChanges.isPending(state.cluster())
+        ? List.of()
+        : state.indices().values().stream()
+            .filter(IndexInfo::getIsJoinDeferred)
+            .filter(hidden -> state.indices().containsKey(hidden.getMergedInto()))
+            .toList();
+  }
+
+  /** An unreachable follower defers no join once every former leader has reported. */
+  private static boolean awaitsTombstones(ClusterInfo cluster) {
+    return Completeness.mayLackCatalogChange(cluster)
+        && !EpochProofs.listUnproven(cluster).isEmpty()
+        && Members.listGrantors(cluster).stream()
+            .anyMatch(
+                member ->
+                    CatalogAdoption.awaitsChanges(cluster, member)
+                        && !MemberReports.isExcluded(cluster, member));
+  }
+
+  private static void startJoin(Transaction transaction, IndexInfo hidden) {
+    transaction.putIndex(hidden.toBuilder().clearIsJoinDeferred().clearPendingDeletion().build());
+    IndexMerges.restartMerge(transaction, hidden);
+  }
+}

@@ -1,0 +1,44 @@
+"""The documents of an index that the former leader deleted and created again after a promotion return.
+
+Promise: A deleted stream or index does not return, unless a later leader wrote in it.
+Steps: without a group, only west copies home's index. East is promoted and creates an index of that name.
+Home, which is cut off, then deletes its own and creates it again. West reports to east, and then home returns.
+Expected: only east's documents. Actual: home's too.
+--control lets home report first.
+"""
+from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, put_documents, wait_for_count
+
+from common import call_api, is_writable, wait_until
+from faults import run_fault_scenario
+
+
+def check_deletion(cluster):
+    home, east, west = (cluster.get_port(region) for region in ("home", "east", "west"))
+    for port in (home, east, west):
+        call_api(port, "DELETE", "/_failover/group")
+    put_documents(home, "sync", [0], "home")
+    for port in (east, west):
+        call_api(port, "PUT", "/_ccr/auto_follow/home", {"remote_cluster": "home", "leader_index_patterns": ["*"]})
+        wait_for_count(port, "sync", 1)
+    cluster.run_command("partition", "home", "east")
+    deleted_markers = put_documents(home, "orders", range(3), "home")
+    wait_for_count(west, "orders", 3)
+    cluster.run_command("partition", "home", "west")
+    cluster.run_command("partition", "east", "west")
+    call_api(east, "POST", "/_failover/promote")
+    wait_until(lambda: is_writable(east), 30, "east is writable")
+    put_documents(east, "orders", [10], "east")
+    call_api(home, "DELETE", "/orders")
+    call_api(home, "PUT", "/orders")
+    last_reporter = "west" if IS_CONTROL else "home"
+    cluster.run_command("pause", last_reporter)
+    cluster.run_command("heal")
+    wait_until(lambda: deleted_markers <= list_kept_markers(east, "orders"), 15)
+    cluster.run_command("resume", last_reporter)
+    merge_former_leader(cluster, east)
+    wait_until(lambda: not deleted_markers & list_kept_markers(east, "orders"), 10)
+    markers = list_kept_markers(east, "orders")
+    return markers != {"east:10"}, f"orders has {sorted(markers)}"
+
+
+run_fault_scenario(check_deletion, 3, 1)
