@@ -3,7 +3,7 @@
 Status: open
 
 - **Found by** a model tester of the fix of [trace-6](trace-6-update-creates-index-of-tail.md). Kind: wrong answer, which loses the update. Trigger: a region
-  failover just after a rollover, and a client that writes to the third region.
+  failover just after a rollover, and a client that writes to the third region. 034bf420 has it too.
 - **Promise.** Until the tail is merged, an update that is no upsert waits if its document is absent, and then runs or gets 503. A follower returns the
   leader's answer (documents.md).
 - **How it shows.** The update of an event, in the backing index that its 201 named, gets 400 `invalid_index_name_exception`, which no client retries. So
