@@ -403,6 +403,7 @@ public final class MetadataNode implements MetadataService, Closeable {
   /** Calls {@code onBlocked} with each refusal after which the request is repeated. */
   private CompletableFuture<CommandResult> sendWithRetries(
       CommandRequest.Builder request, Duration timeout, Consumer<ConvoyException> onBlocked) {
+    request.setSenderCluster(replica.describeCluster());
     var response = new CompletableFuture<byte[]>();
     sendAttempt(
         request.setCommandId(UUID.randomUUID().toString()).build().toByteArray(),
