@@ -25,22 +25,36 @@ import org.jspecify.annotations.Nullable;
  *     A catalog's marks tell from them whether an absent index was deleted or never arrived.
  * @param hasPositions whether some writes are known by {@code committedEnds} alone, because they
  *     come from a token of version 1
+ * @param hasUnmergedDeletes whether some writes deleted events of which a merge could still bring
+ *     other copies
  */
 public record CheckpointToken(
     long epoch,
     Map<ShardId, Long> committedEnds,
     Map<ShardId, HighWaterMarks> marks,
     List<IndexOrigin> indexOrigins,
-    boolean hasPositions) {
+    boolean hasPositions,
+    boolean hasUnmergedDeletes) {
   private static final int POSITIONS_VERSION = 1;
   private static final int MARKS_VERSION = 2;
+  private static final int UNMERGED_DELETES_VERSION = 3;
   private static final VersionRange VERSIONS =
-      new VersionRange("the token", POSITIONS_VERSION, MARKS_VERSION);
+      new VersionRange("the token", POSITIONS_VERSION, UNMERGED_DELETES_VERSION);
   private static final int TYPICAL_ENTRY_BYTES = 14;
 
   /** Creates a token of version 1. */
   public CheckpointToken(long epoch, Map<ShardId, Long> committedEnds) {
     this(epoch, committedEnds, Map.of(), List.of(), !committedEnds.isEmpty());
+  }
+
+  /** Creates a token without unmerged deletes. */
+  public CheckpointToken(
+      long epoch,
+      Map<ShardId, Long> committedEnds,
+      Map<ShardId, HighWaterMarks> marks,
+      List<IndexOrigin> indexOrigins,
+      boolean hasPositions) {
+    this(epoch, committedEnds, marks, indexOrigins, hasPositions, false);
   }
 
   /** Parses one token, or several separated by commas. Malformed text fails with status 400. */
@@ -65,7 +79,9 @@ public record CheckpointToken(
     if (marks.isEmpty()) {
       return formatPositions();
     }
-    String text = formatToken(MARKS_VERSION, this::writeMarks);
+    String text =
+        formatToken(
+            hasUnmergedDeletes ? UNMERGED_DELETES_VERSION : MARKS_VERSION, this::writeMarks);
     return hasPositions ? text + "," + formatPositions() : text;
   }
 
@@ -117,7 +133,9 @@ public record CheckpointToken(
   }
 
   private static void readToken(ByteReader input, Builder builder) {
-    boolean hasBranches = VERSIONS.checkVersion(input.readByte()) == MARKS_VERSION;
+    int version = VERSIONS.checkVersion(input.readByte());
+    boolean hasBranches = version >= MARKS_VERSION;
+    builder.hasUnmergedDeletes |= version == UNMERGED_DELETES_VERSION;
     builder.epoch = Math.min(builder.epoch, input.readVarLong());
     for (int groupCount = hasBranches ? input.readCount() : 1; groupCount > 0; groupCount--) {
       Branch branch = hasBranches ? Branch.readFrom(input) : null;
@@ -173,6 +191,7 @@ public record CheckpointToken(
     private final Map<CatalogBranch, Long> catalogVersions = new LinkedHashMap<>();
     private long epoch;
     private boolean hasPositions;
+    private boolean hasUnmergedDeletes;
 
     public Builder(long epoch) {
       this.epoch = epoch;
@@ -197,12 +216,18 @@ public record CheckpointToken(
       catalogVersions.merge(CatalogBranch.of(origin), origin.getVersion(), Math::max);
     }
 
+    /** Makes a token of version 3, which nodes below feature level 3 cannot parse. */
+    public void markUnmergedDeletes() {
+      hasUnmergedDeletes = true;
+    }
+
     public void addToken(CheckpointToken token) {
       epoch = Math.min(epoch, token.epoch);
       token.committedEnds.forEach((shardId, end) -> committedEnds.merge(shardId, end, Math::max));
       token.marks.forEach((shardId, added) -> marks.merge(shardId, added, HighWaterMarks::union));
       token.indexOrigins.forEach(this::addIndexOrigin);
       hasPositions |= token.hasPositions;
+      hasUnmergedDeletes |= token.hasUnmergedDeletes;
     }
 
     /** Returns a token of version 1 unless {@code usesMarks} is set. */
@@ -214,7 +239,12 @@ public record CheckpointToken(
       List<IndexOrigin> origins = new ArrayList<>(catalogVersions.size());
       catalogVersions.forEach((branch, version) -> origins.add(branch.createOrigin(version)));
       return new CheckpointToken(
-          epoch, ends, Collections.unmodifiableMap(marks), List.copyOf(origins), hasPositions);
+          epoch,
+          ends,
+          Collections.unmodifiableMap(marks),
+          List.copyOf(origins),
+          hasPositions,
+          hasUnmergedDeletes);
     }
   }
 }

@@ -124,6 +124,10 @@ public final class TailSources {
         // Reads can see both copies of a retried create until the recovery ends.
         List<String> clusters =
             Lists.computeUnion(index.getIncompleteClustersList(), List.of(report.getCluster()));
+        if (FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+          // The import can show a deleted event, so RemovalWatch must see the removal before it.
+          clusters = Lists.computeUnion(clusters, List.of(transaction.getCluster().getName()));
+        }
         transaction.putIndex(setIncomplete(index.toBuilder(), clusters).build());
       }
     }
@@ -169,7 +173,8 @@ public final class TailSources {
           updated, Lists.computeUnion(index.getIncompleteClustersList(), List.of(localCluster)));
     }
     List<ShardPlacement> shards = transaction.listShards(index);
-    if (shards.stream().allMatch(other -> findSource(other, cluster) < 0)) {
+    if (shards.stream().allMatch(other -> findSource(other, cluster) < 0)
+        && !(cluster.equals(localCluster) && isImporting(index, shards))) {
       setIncomplete(updated, Lists.copyWithout(updated.getIncompleteClustersList(), cluster));
     }
     if (shards.stream().allMatch(other -> other.getTailSourcesCount() == 0)) {
@@ -178,6 +183,14 @@ public final class TailSources {
     transaction.putIndex(updated.build());
     IndexMerges.onTailRecovered(transaction, shard.getKey());
     PendingDeletions.onTailRecovered(transaction, shard.getKey());
+  }
+
+  /** An import whose loss was accepted does not count, since it may never end. */
+  private static boolean isImporting(IndexInfo index, List<ShardPlacement> shards) {
+    return shards.stream()
+        .flatMap(shard -> shard.getTailSourcesList().stream())
+        .filter(RemoteShard::hasRecoveryStart)
+        .anyMatch(source -> index.getIncompleteClustersList().contains(source.getCluster()));
   }
 
   static IndexInfo.Builder setIncomplete(IndexInfo.Builder index, List<String> clusters) {

@@ -63,7 +63,7 @@ public record MinCheckpoint(CheckpointToken token) {
    * Returns what the read must promise besides. Unless the history is known to be unforked,
    * positions ask for every write that was acknowledged before the request. So does the token of an
    * event that a merge may have removed, since its remaining copy is in a shard that it does not
-   * name.
+   * name, and that of a delete which a merge may have applied to such a copy.
    */
   public FreshnessPromise tightenPromise(ClusterState state, FreshnessPromise promise) {
     ClusterInfo cluster = state.cluster();
@@ -194,7 +194,10 @@ public record MinCheckpoint(CheckpointToken token) {
             .allMatch(getBaseBranch(cluster)::equals);
   }
 
-  /** Returns the shared streams in which the token has a write that may have been in a tail. */
+  /**
+   * Returns the shared streams in which the token has a write that may have been in a tail, or may
+   * have deleted an event of one.
+   */
   Set<String> listMergedStreams(ClusterState state) {
     Set<String> streams = new HashSet<>();
     Branch base = getBaseBranch(state.cluster());
@@ -203,8 +206,10 @@ public record MinCheckpoint(CheckpointToken token) {
       if (index != null
           && !index.getStream().isEmpty()
           && (index.hasFollow() || Leadership.isLeader(state.cluster()))
-          && entry.getValue().getEnds().keySet().stream()
-              .anyMatch(branch -> branch.epoch() != base.epoch() || branch.compareTo(base) < 0)) {
+          && (token.hasUnmergedDeletes()
+              || entry.getValue().getEnds().keySet().stream()
+                  .anyMatch(
+                      branch -> branch.epoch() != base.epoch() || branch.compareTo(base) < 0))) {
         streams.add(index.getStream());
       }
     }

@@ -17,6 +17,9 @@ import java.util.Set;
  * it, before each removal. A read therefore has one of the copies if it is fresh as of a time from
  * which this value stays equal until after its last snapshot, with no removal pending.
  *
+ * <p>A removal is pending from the start of the import. Such a read therefore also has no imported
+ * copy of an event that the token's write deleted.
+ *
  * @param writeIndexUuids those of the streams that may have duplicates
  */
 public record RemovalWatch(
@@ -30,7 +33,7 @@ public record RemovalWatch(
       StreamInfo stream = state.streams().getOrDefault(name, StreamInfo.getDefaultInstance());
       for (long uuid : stream.getIndexUuidsList()) {
         IndexInfo generation = requireNonNull(state.indices().get(uuid));
-        if (generation.getMayHaveDuplicates()) {
+        if (generation.getMayHaveDuplicates() || checkpoint.token().hasUnmergedDeletes()) {
           writeIndexUuids.add(stream.getIndexUuidsList().getLast());
         }
         isRemovalPending |=

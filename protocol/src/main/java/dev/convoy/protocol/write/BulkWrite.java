@@ -6,6 +6,7 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
@@ -288,6 +289,11 @@ public final class BulkWrite {
     if (batch.commit != null && batch.commit.committedEnd() > 0) {
       token.addShard(batch.shardId, batch.commit.branch(), batch.commit.committedEnd());
       token.addIndexOrigin(batch.index.getOrigin());
+      if (!batch.index.getStream().isEmpty()
+          && batch.writes.stream().anyMatch(write -> write.type() == WriteItem.Type.DELETE)
+          && OutstandingTails.mayMergeEvents(host.getState(), batch.index)) {
+        token.markUnmergedDeletes();
+      }
     }
     resetDeadline();
   }

@@ -83,6 +83,22 @@ public final class OutstandingTails {
   }
 
   /**
+   * Returns whether the stream of {@code index} may yet get a tail, or have duplicates from one.
+   * Takes time in the number of generations.
+   */
+  static boolean mayMergeEvents(ClusterState state, IndexInfo index) {
+    ClusterInfo cluster = state.cluster();
+    StreamInfo stream = state.streams().get(index.getStream());
+    return stream != null
+        && FeatureLevel.SAFETY_RULES.isActive(cluster)
+        && (Completeness.mayLackWrites(cluster)
+            || cluster.getFailover().getUnadoptedClustersCount() > 0
+            || stream.getIndexUuidsList().stream()
+                .map(uuid -> requireNonNull(state.indices().get(uuid)))
+                .anyMatch(other -> other.getMayHaveDuplicates() || other.getIncomplete()));
+  }
+
+  /**
    * After {@code accept_loss}, writes wait only for a removal that can end: it needs a follower
    * that holds the remaining copies.
    */

@@ -2,8 +2,15 @@ package dev.convoy.protocol.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.Branch;
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.read.MinCheckpoint;
+import dev.convoy.protocol.read.RemovalWatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +82,46 @@ class TailSourcesTest {
 
     assertThat(north.getIndex("local").getCreatedOutsideCatalog()).isTrue();
     assertThat(north.getIndex(INDEX).getCreatedOutsideCatalog()).isFalse();
+  }
+
+  @Test
+  void tokenOfAnUnmergedDeleteWaitsFromTheImportToTheRemoval() {
+    west.adopt(home);
+    west.adopt(east);
+    reportCheck(getRound());
+    assertThat(isTokenDelayed(true)).isFalse();
+
+    var start = RemoteShard.newBuilder().setCluster("home").setRecoveryStart(0);
+    west.report(west.getShard(INDEX), createHomeReport().setTailRecoveryStarted(start));
+    assertThat(isTokenDelayed(true)).isTrue();
+    assertThat(isTokenDelayed(false)).isFalse();
+
+    west.update(
+        transaction -> TailSources.inheritDuplicateCheck(transaction, east.getIndex(INDEX)));
+    reportCheck(getRound());
+    assertThat(isTokenDelayed(true)).as("after a check that overlaps the import").isTrue();
+
+    west.report(west.getShard(INDEX), createHomeReport().setTailRecovered("home"));
+    assertThat(isTokenDelayed(true)).isTrue();
+    reportCheck(getRound());
+    assertThat(isTokenDelayed(true)).isFalse();
+  }
+
+  private ShardReport.Builder createHomeReport() {
+    return ShardReport.newBuilder()
+        .setReportRound(MemberReports.getRound(west.getState().cluster(), "home"));
+  }
+
+  private boolean isTokenDelayed(boolean hasUnmergedDeletes) {
+    ClusterState state = west.getState();
+    var token = new CheckpointToken.Builder(state.cluster().getEpoch());
+    token.addShard(
+        ShardId.fromKey(west.getShard(INDEX).getKey()), Branch.of(state.cluster(), 0), 1);
+    if (hasUnmergedDeletes) {
+      token.markUnmergedDeletes();
+    }
+    var checkpoint = new MinCheckpoint(CheckpointToken.parse(token.build(true).toString()));
+    return RemovalWatch.create(state, checkpoint).isRemovalPending();
   }
 
   private long getRound() {
