@@ -11,6 +11,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.Purges;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ final class DocumentChecker {
    * {@code log} ends with the operation's record. {@code generation} is a backing index's entry at
    * that time, and {@code number} orders the writes in real time.
    */
-  private record Write(
+  record Write(
       ShardId shardId, IndexInfo generation, History log, Operation operation, int number) {
     boolean isDelete() {
       return operation.type == WriteItem.Type.DELETE;
@@ -272,8 +273,7 @@ final class DocumentChecker {
    * Returns the documents that an id may have. A write that was lost with its disks may still have
    * had an effect, through an interrupted merge.
    */
-  private static Set<List<ObjectNode>> listOutcomes(
-      List<Write> writes, Predicate<Write> isCovered) {
+  static Set<List<ObjectNode>> listOutcomes(List<Write> writes, Predicate<Write> isCovered) {
     Set<Outcome> outcomes = Set.of(Outcome.ABSENT);
     for (Write write : writes) {
       Set<Outcome> next = new HashSet<>();
@@ -320,8 +320,20 @@ final class DocumentChecker {
             .filter(create -> !deletesCopy(delete, create))
             .filter(create -> create.log.branch.epoch() == delete.log.branch.epoch())
             .filter(create -> create.number > delete.number)
+            .filter(create -> !wasAdoptedBefore(create, delete.generation))
             .toList();
     return later.isEmpty() ? Outcome.ABSENT : new Outcome(outcome.documents, later);
+  }
+
+  /**
+   * A joiner's event counts as written at its adoption, however late it is imported. It therefore
+   * precedes every write to a generation that was created after the adoption.
+   */
+  private static boolean wasAdoptedBefore(Write create, IndexInfo generation) {
+    return create.generation.getCreatedOutsideCatalog()
+        && !generation.getCreatedOutsideCatalog()
+        && CatalogMarks.ORIGIN_ORDER.compare(create.generation.getOrigin(), generation.getOrigin())
+            < 0;
   }
 
   /** A value that a writer overwrote unseen has an entry, unless a delete follows it. */

@@ -1,0 +1,50 @@
+package dev.convoy.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.Json;
+import dev.convoy.model.Origin;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+class DocumentCheckerTest {
+  private static final ObjectNode EVENT = Json.MAPPER.createObjectNode().put("@timestamp", 87);
+
+  /** The leader imports the joiner's event after it has stored and deleted a retry. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinersEventIsOrderedByItsAdoption(boolean isAdoptedFirst) {
+    IndexInfo joined = createGeneration(isAdoptedFirst ? 1 : 3, /* isJoined= */ true);
+    IndexInfo own = createGeneration(2, /* isJoined= */ false);
+    List<DocumentChecker.Write> writes =
+        List.of(
+            createWrite(WriteItem.Type.INDEX, joined, 3),
+            createWrite(WriteItem.Type.CREATE, own, 1),
+            createWrite(WriteItem.Type.DELETE, own, 2));
+
+    assertThat(DocumentChecker.listOutcomes(writes, _ -> true))
+        .containsExactly(isAdoptedFirst ? List.of() : List.of(EVENT));
+  }
+
+  private static IndexInfo createGeneration(long catalogVersion, boolean isJoined) {
+    return IndexInfo.newBuilder()
+        .setUuid(catalogVersion)
+        .setStream("events")
+        .setCreatedOutsideCatalog(isJoined)
+        .setOrigin(IndexOrigin.newBuilder().setVersion(catalogVersion))
+        .build();
+  }
+
+  private static DocumentChecker.Write createWrite(
+      WriteItem.Type type, IndexInfo generation, int number) {
+    var operation = new DocumentChecker.Operation(type, "id", Origin.NONE, EVENT, false, false);
+    return new DocumentChecker.Write(
+        new ShardId(generation.getUuid(), 0), generation, History.EMPTY, operation, number);
+  }
+}
