@@ -1,13 +1,18 @@
 # events-1: two restores lose both copies of a retried event once its removal is compacted
 
-Status: suspected
+Status: fixed
 
-- **Kind.** Lost data. Found by a model's reading of its own fix, and not reproduced.
-- **Conditions.** Those of journal-1. In addition the follower has compacted the removal while it still lacks the later copy, or its catalog lacks the later generation,
-  or the removal was logged below feature level 3.
-- **Cause.** A removal is undone from the log that holds it. A restored cluster may still have the source, but its marks are covered, so it sends nothing. An absent
-  generation counts as deleted.
-- **Evidence.** At commit 2a01e384, under the unrelated mutant "a condition does not wait for the tail", seed 4950 lost an event whose only remaining write is its create. That fits a
-  later copy that was lost with its whole generation, but it was not traced, and the seed passes without the mutant. `DocumentChecker` has no exemption for this.
-- **Possible fix, untested.** Let the leader ask each holder for the records of the removals that it cannot undo, before that holder follows.
-- **Remains from** [journal-1](journal-1-two-restores-lose-retried-event.md).
+- **Found by** a model's reading of its own fix of [journal-1](journal-1-two-restores-lose-retried-event.md). Kind: lost data. Trigger: several faults.
+- **How it showed.** As in journal-1, but every region compacts the removal before the restores, and the leader merges it before the first copy's holder returns. No region
+  had the event. A leader whose catalog never had the later generation also left the removal in force; only a unit test shows that.
+- **Cause.** A removal was undone only from the log that holds it. A restored cluster may still have the document, but the leader's marks cover it, so it sent nothing. An absent
+  generation counted as deleted.
+- **Fix.** Before a holder follows, `RemovalScan` finds the removals that it lacks and whose remaining copy the leader lacks, and undoes them with the holder's documents. A removal
+  also records the origin of the remaining copy's generation. That generation counts as deleted only if the catalog's marks cover this origin.
+- **Limits.** A removal that was logged below feature level 3 names no generation. Nothing tells its lost survivor from a deleted one, so it is not undone. Nor is a compacted
+  removal undone if every member has applied it.
+- **Cost.** From feature level 3, a field of `TailRequest` and about 30 bytes per removal. The import of a backing shard reads the ids of the leader's operations that the holder lacks,
+  unless the holder's copy is empty. Not measured.
+- **Tests.** `LifetimeMergeTest.compactedRemovalIsUndoneFromAHolderIfTheRemainingCopyIsLost`, `DuplicateRemovalTest.removalIsUndoneIfTheSurvivorsGenerationIsUnknownButNotIfItWasDeleted`, and
+  `system-tests/cases/journal/events_1_compacted_removal_is_not_undone.py`.
+- **Not traced.** At commit 2a01e384, under the unrelated mutant "a condition does not wait for the tail", seed 4950 lost an event. That fits a later copy that was lost with its whole generation.

@@ -12,7 +12,7 @@ Status: fixed
   `DocumentChecker` no longer accepts the loss of both copies.
 - **Rejected.** Waiting for every follower would let a dark region or a paused generation keep the duplicates of an ordinary failover. Keeping the source in the
   tombstone would outlast the event's erasure.
-- **What remains.** [events-1](events-1-compacted-removal-is-not-undone.md).
+- **Continued in** [events-1](events-1-compacted-removal-is-not-undone.md).
 - **Cost.** A change of the stored format, from feature level 3. After two failovers a removed copy can be visible again until the next tail arrives, while reads are `incomplete`.
 - **Tests.** `DuplicateRemovalTest.removalIsUndoneIfItsLeaderAndTheRemainingCopyAreLost`, `LifetimeMergeTest.leaderThatNeverHadARemovedDuplicateGetsItsSource`, and
   `system-tests/cases/journal/journal_1_two_restores_lose_retried_event.py`.

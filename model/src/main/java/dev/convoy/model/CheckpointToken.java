@@ -117,10 +117,7 @@ public record CheckpointToken(
         });
     output.writeVarLong(indexOrigins.size());
     for (IndexOrigin origin : indexOrigins) {
-      output.writeVarLong(origin.getEpoch());
-      output.writeVarLong(origin.getIncarnation());
-      output.writeString(origin.getClusterUuid());
-      output.writeVarLong(origin.getVersion());
+      IndexOriginCodec.writeOrigin(origin, output);
     }
   }
 
@@ -144,13 +141,7 @@ public record CheckpointToken(
       }
     }
     for (int remaining = hasBranches ? input.readCount() : 0; remaining > 0; remaining--) {
-      builder.addIndexOrigin(
-          IndexOrigin.newBuilder()
-              .setEpoch(input.readVarLong())
-              .setIncarnation(input.readVarLong())
-              .setClusterUuid(input.readString())
-              .setVersion(input.readVarLong())
-              .build());
+      builder.addIndexOrigin(IndexOriginCodec.readOrigin(input));
     }
     long expectedChecksum = computeChecksum(input.array(), input.position());
     if (input.readVarLong() != expectedChecksum || input.remaining() != 0) {

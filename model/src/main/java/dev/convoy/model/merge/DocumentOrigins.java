@@ -30,6 +30,7 @@ public record DocumentOrigins(
 
   private static final int IS_PUT = 1;
   private static final int HAS_LIFETIME = 2;
+  private static final int HAS_SURVIVOR_ORIGIN = 4;
 
   public static DocumentOrigins readFrom(ByteReader input) {
     Origin base = Origin.readFrom(input);
@@ -40,7 +41,10 @@ public record DocumentOrigins(
       fields.put(FieldPath.readFrom(input), Origin.readFrom(input));
     }
     EventVersion event = EventVersion.readFrom(input);
-    Lifetime lifetime = (flags & HAS_LIFETIME) == 0 ? Lifetime.NONE : Lifetime.readFrom(input);
+    Lifetime lifetime =
+        (flags & HAS_LIFETIME) == 0
+            ? Lifetime.NONE
+            : Lifetime.readFrom(input, (flags & HAS_SURVIVOR_ORIGIN) != 0);
     return new DocumentOrigins(base, (flags & IS_PUT) != 0, lastDelete, fields, event, lifetime);
   }
 
@@ -48,7 +52,10 @@ public record DocumentOrigins(
     var output = new ByteWriter(48);
     base.writeTo(output);
     boolean hasLifetime = !lifetime.equals(Lifetime.NONE);
-    output.writeByte((isPut ? IS_PUT : 0) | (hasLifetime ? HAS_LIFETIME : 0));
+    output.writeByte(
+        (isPut ? IS_PUT : 0)
+            | (hasLifetime ? HAS_LIFETIME : 0)
+            | (lifetime.hasSurvivorOrigin() ? HAS_SURVIVOR_ORIGIN : 0));
     lastDelete.writeTo(output);
     output.writeVarLong(fields.size());
     fields.forEach(

@@ -2,8 +2,10 @@ package dev.convoy.model.merge;
 
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.IndexOriginCodec;
 import dev.convoy.model.Origin;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.IndexOrigin;
 
 /**
  * What a merge must know of an id besides its last operations. Only operations that were logged at
@@ -15,13 +17,32 @@ import dev.convoy.model.format.FeatureLevel;
  * @param replay the last create that got 409 while a tail was outstanding. It takes effect if a
  *     merge shows that the document had been deleted.
  * @param survivorUuid of a removed duplicate, the generation that held the remaining copy; or 0
+ * @param survivorOrigin the origin of that generation, or the default instance if it is unknown. It
+ *     tells a deleted generation from one that never reached a catalog.
  */
-public record Lifetime(Origin create, Origin firstDelete, Origin replay, long survivorUuid) {
+public record Lifetime(
+    Origin create,
+    Origin firstDelete,
+    Origin replay,
+    long survivorUuid,
+    IndexOrigin survivorOrigin) {
   public static final Lifetime NONE = new Lifetime(Origin.NONE, Origin.NONE, Origin.NONE, 0);
 
-  static Lifetime readFrom(ByteReader input) {
+  public Lifetime(Origin create, Origin firstDelete, Origin replay, long survivorUuid) {
+    this(create, firstDelete, replay, survivorUuid, IndexOrigin.getDefaultInstance());
+  }
+
+  static Lifetime readFrom(ByteReader input, boolean hasSurvivorOrigin) {
     return new Lifetime(
-        Origin.readFrom(input), Origin.readFrom(input), Origin.readFrom(input), input.readLong());
+        Origin.readFrom(input),
+        Origin.readFrom(input),
+        Origin.readFrom(input),
+        input.readLong(),
+        hasSurvivorOrigin ? IndexOriginCodec.readOrigin(input) : IndexOrigin.getDefaultInstance());
+  }
+
+  boolean hasSurvivorOrigin() {
+    return !survivorOrigin.equals(IndexOrigin.getDefaultInstance());
   }
 
   void writeTo(ByteWriter output) {
@@ -29,16 +50,24 @@ public record Lifetime(Origin create, Origin firstDelete, Origin replay, long su
     firstDelete.writeTo(output);
     replay.writeTo(output);
     output.writeLong(survivorUuid);
+    if (hasSurvivorOrigin()) {
+      IndexOriginCodec.writeOrigin(survivorOrigin, output);
+    }
   }
 
   public Lifetime withCreate(Origin newCreate) {
-    return new Lifetime(newCreate, firstDelete, replay, survivorUuid);
+    return new Lifetime(newCreate, firstDelete, replay, survivorUuid, survivorOrigin);
   }
 
   public Lifetime withReplay(Origin newReplay) {
-    return new Lifetime(create, firstDelete, newReplay, survivorUuid);
+    return new Lifetime(create, firstDelete, newReplay, survivorUuid, survivorOrigin);
   }
 
+  public Lifetime withSurvivor(long newSurvivorUuid, IndexOrigin newSurvivorOrigin) {
+    return new Lifetime(create, firstDelete, replay, newSurvivorUuid, newSurvivorOrigin);
+  }
+
+  /** Clears {@link #survivorOrigin}. */
   public Lifetime withSurvivorUuid(long newSurvivorUuid) {
     return new Lifetime(create, firstDelete, replay, newSurvivorUuid);
   }

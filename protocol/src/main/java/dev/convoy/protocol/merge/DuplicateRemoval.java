@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
@@ -309,7 +308,8 @@ final class DuplicateRemoval {
             finishPage(pageEnd);
             next.run();
           } else if (scope == Scope.ALL_LEADERS) {
-            undoRemovals(orphans, next);
+            // The page is checked again afterwards, and so are the operations that this logs.
+            OrphanedRemovals.undoRemovals(host, task, orphans, next);
           } else {
             // The creates of this leader have missed these events too.
             scope = Scope.ALL_LEADERS;
@@ -325,46 +325,24 @@ final class DuplicateRemoval {
   private List<DocumentRecord> listOrphanedRemovals(
       ClusterState state, List<DocumentRecord> events, Map<ShardId, RecordResponse> responses)
       throws IOException {
-    Map<String, List<EventCopy>> copiesById = EventCopy.groupById(state, responses);
     List<DocumentRecord> orphans = new ArrayList<>();
     long sourceBytes = 0;
-    for (DocumentRecord event : events) {
-      IndexInfo survivorIndex = state.indices().get(event.origins().lifetime().survivorUuid());
-      if (survivorIndex == null || sourceBytes >= TailExport.PAGE_SOURCE_BYTES) {
-        continue;
+    for (DocumentRecord event : OrphanedRemovals.selectOrphans(state, events, responses)) {
+      if (sourceBytes >= TailExport.PAGE_SOURCE_BYTES) {
+        break;
       }
-      ShardId survivorShardId = DocumentRouting.selectShard(survivorIndex, event.id());
-      if (responses.containsKey(survivorShardId)
-          && copiesById.getOrDefault(event.id(), List.of()).stream()
-              .noneMatch(copy -> copy.shardId().equals(survivorShardId))) {
-        try (RecordSnapshot snapshot =
-            host.openPrimary(task.shardId(), task.term()).acquireRecords()) {
-          ByteString removedSource = snapshot.findRemovedSource(event);
-          sourceBytes += removedSource.size();
-          if (!removedSource.isEmpty()
-              && snapshot.findRecord(event.id()).origins().equals(event.origins())) {
-            orphans.add(
-                new DocumentRecord(event.id(), event.origins(), event.version(), removedSource));
-          }
+      try (RecordSnapshot snapshot =
+          host.openPrimary(task.shardId(), task.term()).acquireRecords()) {
+        ByteString removedSource = snapshot.findRemovedSource(event);
+        sourceBytes += removedSource.size();
+        if (!removedSource.isEmpty()
+            && snapshot.findRecord(event.id()).origins().equals(event.origins())) {
+          orphans.add(
+              new DocumentRecord(event.id(), event.origins(), event.version(), removedSource));
         }
       }
     }
     return orphans;
-  }
-
-  /** The page is checked again afterwards, and so are the operations that this logs. */
-  private void undoRemovals(List<DocumentRecord> orphans, MergeHost.Continuation next) {
-    host.runOnWriter(
-        task.shardId(),
-        task.term(),
-        writer -> {
-          orphans.stream()
-              .filter(orphan -> writer.findRecord(orphan.id()).origins().equals(orphan.origins()))
-              .forEach(
-                  orphan -> writer.putRecord(orphan.withOrigins(orphan.origins().undoRemoval())));
-          return orphans;
-        },
-        _ -> next.run());
   }
 
   private List<Duplicate> matchCopies(ClusterState state, Map<ShardId, RecordResponse> responses) {
@@ -417,7 +395,11 @@ final class DuplicateRemoval {
       if (namesSurvivors
           && (duplicate.later.record().isLive() || duplicate.later.isRemovedDuplicate())) {
         Lifetime lifetime =
-            earlier.origins().lifetime().withSurvivorUuid(duplicate.later.index().getUuid());
+            earlier
+                .origins()
+                .lifetime()
+                .withSurvivor(
+                    duplicate.later.index().getUuid(), duplicate.later.index().getOrigin());
         earlier = earlier.withOrigins(earlier.origins().withLifetime(lifetime));
       }
       requests

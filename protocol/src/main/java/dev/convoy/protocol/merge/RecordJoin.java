@@ -12,6 +12,7 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
 import dev.convoy.model.merge.Lifetime;
+import dev.convoy.protocol.controller.CatalogMarks;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -127,18 +128,23 @@ final class RecordJoin {
             .min(Comparator.naturalOrder())
             .orElse(Origin.NONE);
     Origin replay = Origin.max(own.lifetime().replay(), offered.lifetime().replay());
+    Lifetime removal =
+        Stream.of(own, offered)
+            .filter(
+                side -> joined.isRemoved() && side.isRemoved() && side.base().equals(joined.base()))
+            .map(DocumentOrigins::lifetime)
+            .max(
+                Comparator.comparingLong(Lifetime::survivorUuid)
+                    .thenComparing(Lifetime::survivorOrigin, CatalogMarks.ORIGIN_ORDER))
+            .orElse(Lifetime.NONE);
     return new Lifetime(
         isCreateRecorded
             ? Origin.max(own.getCreateOrigin(), offered.getCreateOrigin())
             : Origin.NONE,
         firstDelete,
         joined.base().isAfter(replay) ? Origin.NONE : replay,
-        Stream.of(own, offered)
-            .filter(
-                side -> joined.isRemoved() && side.isRemoved() && side.base().equals(joined.base()))
-            .mapToLong(side -> side.lifetime().survivorUuid())
-            .max()
-            .orElse(0));
+        removal.survivorUuid(),
+        removal.survivorOrigin());
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.convoy.model.Sha256;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.Lifetime;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
@@ -176,10 +177,13 @@ public final class RecordLookup {
         conflicts.add(findConflict(ShardId.fromKey(request.getKey()), current, removal.source()));
         if (removedIds.add(current.id())) {
           DocumentOrigins removed = current.origins().applyRemoval();
-          long survivorUuid = removal.origins().lifetime().survivorUuid();
+          Lifetime requested = removal.origins().lifetime();
           writer.putRecord(
               current.withOrigins(
-                  removed.withLifetime(removed.lifetime().withSurvivorUuid(survivorUuid))));
+                  removed.withLifetime(
+                      removed
+                          .lifetime()
+                          .withSurvivor(requested.survivorUuid(), requested.survivorOrigin()))));
         }
       }
     }

@@ -74,6 +74,8 @@ public final class TailExport {
             || request.getMode() == TailRequest.Mode.FAST_FORWARD_OR_JOIN;
     if (request.getProbedIdsCount() > 0) {
       addAbsentIds();
+    } else if (request.getRequestedIdsCount() > 0) {
+      addRequestedDocuments();
     } else if (mayFastForward
         && fork == requester.getEnd()
         && !response.getFork().getIsCompacted()) {
@@ -119,6 +121,19 @@ public final class TailExport {
           .filter(id -> snapshot.findRecord(id).origins().equals(DocumentOrigins.NONE))
           .forEach(response::addAbsentIds);
     }
+  }
+
+  private void addRequestedDocuments() throws IOException {
+    var records = new ArrayList<DocumentRecord>();
+    long sourceBytes = 0;
+    try (RecordSnapshot snapshot = contents.acquireRecords()) {
+      while (records.size() < request.getRequestedIdsCount() && sourceBytes < PAGE_SOURCE_BYTES) {
+        records.add(snapshot.findRecord(request.getRequestedIds(records.size())));
+        sourceBytes += records.getLast().source().size();
+      }
+    }
+    records.forEach(record -> response.addDocuments(record.toMessage()));
+    addTimeRanges(records.stream());
   }
 
   private void addRecords() throws IOException {

@@ -161,6 +161,10 @@ final class TailImport {
           .setScannedDigest(page.getScannedDigest())
           .setNextSeqNo(page.getNextSeqNo());
       importTail(next);
+    } else if (request.getIsBackingIndex()
+        && !storesNewWrites()
+        && FeatureLevel.SAFETY_RULES.isActive(host.getState().cluster())) {
+      new RemovalScan(host, task, this, openPrimary().getLineage(), holder).scanRemainingIds(next);
     } else {
       next.run();
     }
@@ -201,9 +205,7 @@ final class TailImport {
     for (int i = 0; i < page.getDocumentsCount(); i++) {
       seqNo += page.getSeqNoGaps(i);
       DocumentRecord record = DocumentRecord.fromMessage(page.getDocuments(i));
-      // An event that was deleted with its remaining copy's generation stays removed.
-      boolean keepsSource =
-          host.getState().indices().containsKey(record.origins().lifetime().survivorUuid());
+      boolean keepsSource = OrphanedRemovals.mayNeedSource(host.getState(), record);
       records.put(seqNo, keepsSource ? record : record.withOrigins(record.origins()));
     }
     records.values().stream()
@@ -261,7 +263,7 @@ final class TailImport {
   }
 
   /** Records what replayed creates and the removal of duplicates must know of a backing index. */
-  private void prepareCatalog(TailResponse page, MergeHost.Continuation next) throws IOException {
+  void prepareCatalog(TailResponse page, MergeHost.Continuation next) throws IOException {
     ClusterState state = host.getState();
     IndexInfo index = task.getIndex(state);
     if (!index.getStream().isEmpty() && !task.getSource(state).hasRecoveryStart()) {
@@ -396,7 +398,7 @@ final class TailImport {
   }
 
   /** An unreadable tail is skipped only once reads no longer wait for it. */
-  private void checkLossAccepted(String corruption) {
+  void checkLossAccepted(String corruption) {
     ClusterState state = host.getState();
     IndexInfo index = task.getIndex(state);
     boolean isAwaited = Completeness.mayLackWrites(state.cluster(), index);

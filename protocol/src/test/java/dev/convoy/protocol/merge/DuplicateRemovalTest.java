@@ -36,6 +36,7 @@ import dev.convoy.model.proto.RetryWindowInfo;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
 import dev.convoy.model.proto.TimeRangeSet;
+import dev.convoy.protocol.controller.CatalogMarks;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -331,6 +332,44 @@ class DuplicateRemovalTest implements MergeHost {
 
     assertThat(removed.countLiveEvents()).isEqualTo(IDS.size());
     assertThat(commands.getLast().hasRollover()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalIsUndoneIfTheSurvivorsGenerationIsUnknownButNotIfItWasDeleted(boolean wasDeleted)
+      throws IOException {
+    snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber());
+    var removed = new Generation(FIRST, FIRST, MILLIS);
+    var survivor = new Generation(SECOND, SECOND, MILLIS);
+    String markKey =
+        CatalogMarks.formatKey(survivor.index.getOriginBuilder().setVersion(5).build());
+    checkAllGenerations();
+    assertThat(removed.countLiveEvents()).isZero();
+
+    removed.lineage = removed.lineage.addMarks(HighWaterMarks.EMPTY.raise(SECOND, 9));
+    snapshot.getClusterBuilder().getLeadershipBuilder().setLineage("lineage");
+    addUnprovenEpoch(SECOND).setOutcome(EpochRecord.Outcome.LOSS_ACCEPTED);
+    snapshot.getClusterBuilder().getCatalogBuilder().putSeenVersions(markKey, wasDeleted ? 6 : 4);
+    snapshot.removeIndices(1).removeShards(1);
+    snapshot.getStreamsBuilder(0).clearIndexUuids().addIndexUuids(removed.index.getUuid());
+    runRemoval(createRemoval(removed));
+
+    assertThat(removed.countLiveEvents()).isEqualTo(wasDeleted ? 0 : IDS.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteRemovesAJoinersEventOnlyFromAGenerationAfterItsAdoption(boolean isAdoptedFirst)
+      throws IOException {
+    var first = new Generation(SECOND, SECOND, MILLIS);
+    var second = new Generation(SECOND, SECOND, MILLIS);
+    Generation joined = isAdoptedFirst ? first : second;
+    joined.markJoined();
+    (isAdoptedFirst ? second : first).changeEvents(SECOND, DocumentOrigins::applyEventDelete);
+
+    checkAllGenerations();
+
+    assertThat(joined.countLiveEvents()).isEqualTo(isAdoptedFirst ? 0 : IDS.size());
   }
 
   @Test

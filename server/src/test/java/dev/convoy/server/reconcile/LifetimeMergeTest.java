@@ -14,6 +14,7 @@ import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.Lifetime;
 import dev.convoy.model.merge.RecordSnapshot;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.RecordRequest;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
@@ -153,6 +154,32 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
       assertThat(source.toStringUtf8().replace('"', '\'')).isEqualTo(SOURCE);
     }
     assertThat(east.findOrigins("b").base()).isEqualTo(origins.base());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactedRemovalIsUndoneFromAHolderIfTheRemainingCopyIsLost(boolean isLost)
+      throws IOException {
+    DocumentOrigins origins = east.findOrigins("a");
+    IndexOrigin unseenOrigin =
+        IndexOrigin.newBuilder().setEpoch(2).setIncarnation(1L << 50).setVersion(1).build();
+    // This shard stands in for a generation that has a record of the id.
+    long survivorUuid = Region.SHARD_ID.indexUuid() + (isLost ? 1 : 0);
+    Lifetime lifetime = origins.lifetime().withSurvivor(survivorUuid, unseenOrigin);
+    var removal = new DocumentRecord("a", origins.withLifetime(lifetime), 1, ByteString.EMPTY);
+    east.answerRecordRequest(RecordRequest.newBuilder().addRemovals(removal.toMessage()));
+    east.logReset(0);
+    west.follow(east, ALL_RECORDS);
+    west.compactLog();
+    west.startEpoch(3);
+    west.enableSafetyRules();
+    west.recordLifetimes();
+    assertThat(west.findSource("a")).isNull();
+
+    west.importTail(home);
+
+    assertThat(west.findSource("a")).isEqualTo(isLost ? SOURCE : null);
+    assertThat(west.findOrigins("a").base()).isEqualTo(origins.base());
   }
 
   private void replayCreate() {

@@ -104,6 +104,10 @@ final class Region implements MergeHost, Closeable {
     startTerm(epoch, cluster.getIncarnation());
   }
 
+  void enableSafetyRules() {
+    cluster.setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber());
+  }
+
   void markCreatedOutsideCatalog() {
     catalogEntry = catalogEntry.toBuilder().setCreatedOutsideCatalog(true).build();
   }
@@ -306,6 +310,8 @@ final class Region implements MergeHost, Closeable {
     }
     delta.addShardsBuilder().setKey(shardId.toKey()).addTailSourcesBuilder().setCluster("holder");
     if (!catalogEntry.getStream().isEmpty()) {
+      delta.addNodesBuilder().setName("node").setTransportAddress("address");
+      delta.getShardsBuilder(0).setPrimary("node");
       delta.getShardsBuilder(0).getTailSourcesBuilder(0).setRecoveryStart(0);
     }
     return ClusterState.EMPTY.apply(delta.build());
