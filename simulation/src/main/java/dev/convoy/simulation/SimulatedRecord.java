@@ -48,6 +48,7 @@ final class SimulatedRecord implements MergeWriter {
   boolean endsWithReset;
 
   private final World world;
+  private final String regionName;
   private final ShardId shardId;
   private final IndexInfo index;
   private final History log;
@@ -68,6 +69,7 @@ final class SimulatedRecord implements MergeWriter {
     this.branch = branch;
     purgeEnd = copy.getSealed().purgeEnd();
     world = copy.node.world;
+    regionName = copy.node.getState().cluster().getName();
     shardId = copy.shardId;
     index = copy.getIndex();
     precedesJoin = world.exemptions.precedesJoin(copy);
@@ -139,6 +141,8 @@ final class SimulatedRecord implements MergeWriter {
     }
     History extended = world.histories.createRecord(log, operationCount, requestId, this);
     world.documents.recordLogged(shardId, index, extended, operations);
+    operations.forEach(
+        operation -> world.reorders.recordLogged(regionName, operation.id(), operation.origin()));
     comparedVersions.forEach(version -> world.conditions.recordLogged(shardId, version, extended));
     return List.of(extended);
   }
@@ -209,6 +213,8 @@ final class SimulatedRecord implements MergeWriter {
     }
     world.countEvent("writes ordered after a forgotten branch");
     DocumentRecord current = findRecord(record.id());
+    world.reorders.checkReorder(
+        regionName, record.id(), current.origins().streamOrigins().toList());
     ObjectNode content =
         current.isLive()
             ? (ObjectNode) Json.MAPPER.readTree(current.source().toByteArray())

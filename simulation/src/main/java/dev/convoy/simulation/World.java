@@ -21,6 +21,7 @@ final class World {
   final Network network;
   final EventShipper shipper;
   final HistoryChecker histories;
+  final ReorderChecker reorders = new ReorderChecker();
   final DocumentChecker documents = new DocumentChecker();
   final ConditionChecker conditions = new ConditionChecker(this);
   final DocumentWorkload workload;

@@ -16,6 +16,11 @@ class MergeMutationTest extends MutationTestCase {
             "Purges.isAllowed(state, index, placement)",
             "index.getStream().isEmpty()"),
         new Mutation(
+            "a leader that was not restored reorders its writes",
+            "merge.ForgottenBranches",
+            "if (!isReorderable() || !isOutranked(origins, offered.origins())) {",
+            "if (!index.getStream().isEmpty() || !isOfCurrentBoot(origins.base())) {"),
+        new Mutation(
             "a tail overrides later writes",
             "merge.PageJoin",
             "DocumentRecord joined = RecordJoin.joinRecords(own, offered);",

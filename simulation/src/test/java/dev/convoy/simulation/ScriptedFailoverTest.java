@@ -166,7 +166,6 @@ class ScriptedFailoverTest extends ScriptedTestCase {
         });
   }
 
-  /** No client awaits the write, so the checkers allow the deletion of its index. */
   @Test
   void restoredLeaderWithASlowClockKeepsItsWritesOverAForgottenBranch() {
     runScript(
@@ -201,6 +200,7 @@ class ScriptedFailoverTest extends ScriptedTestCase {
         });
   }
 
+  /** No client awaits the write, so the checkers allow the deletion of its index. */
   private static void writeDocument(Region region, ShardId shardId) {
     writeItem(region, shardId, WriteItem.Type.CREATE);
   }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Runs a scheduler with one task per level, on a clock that the test advances. */
-@Timeout(120)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SearchSchedulerTest {
   private final AtomicLong nowNanos = new AtomicLong();
   private final SearchScheduler scheduler =
@@ -89,6 +89,8 @@ class SearchSchedulerTest {
               return result;
             },
             () -> false);
+    // The quantum starts with the search, and the previous task may still hold the level.
+    waitUntil(() -> scheduler.countWaitingTasks() == 0);
     nowNanos.addAndGet(SearchScheduler.FIRST_QUANTUM_NANOS);
     scheduler.runPreemptibly(() -> "done", () -> false).join();
     pause.complete("done");
