@@ -1,6 +1,6 @@
 # position-1: reads stay complete if a former leader detects its restore after it has proven its epoch
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of [rollback-1](rollback-1-unmarked-restore-behind-store.md). By reading, 034bf420 never detects this restore.
 - **Kind.** Lost data and a wrong answer. Trigger: a restore without `mark_restored`, and a store that returns after the nodes.
@@ -10,6 +10,7 @@ Status: open
 - **Cause.** A report proves an epoch even while its cluster has `unchecked_ends`. `Boots.markRestored` withdraws no proof, and
   `EpochProofs.putRecords` only raises an outcome. The health check `restore` needs an unproven epoch.
 - **Same mistake.** By reading, a switchover before the store's return (`MemberReports.inheritFrom`).
-- **Proposed fix, untested.** On detection, record a new unproven epoch of the former UUID if the cluster led during the forgotten part of the boot.
-  Withholding the proof until the comparison has ended is simpler, but keeps reads `incomplete` after a plain restart while the store is down.
+- **Fix.** The end of a boot records the cluster's own unproven epoch. A follower that detects its restore after its wait adds an unproven epoch just above that one,
+  which the leader learns like any other. Withholding the proof until the store answers was rejected: a plain restart during a store outage would stay `incomplete`.
+- **Cost.** One field. Only `accept_loss` clears that epoch, even if the intact disks return. Reads are complete until the store has answered.
 - **Script.** `system-tests/cases/journal/position_1_restore_detected_after_proof.py`

@@ -35,7 +35,9 @@ public final class BootPositions {
       return;
     }
     BootPosition end =
-        createPosition(transaction.getCluster(), transaction.getPendingVersion() - 1);
+        createPosition(transaction.getCluster(), transaction.getPendingVersion() - 1).toBuilder()
+            .setUnprovenEpoch(EpochProofs.findOwnUnprovenEpoch(transaction.getCluster()))
+            .build();
     transaction.updateCluster(
         cluster -> {
           BootInfo.Builder boot = cluster.getBootBuilder().addUncheckedEnds(end);
@@ -53,7 +55,13 @@ public final class BootPositions {
       return;
     }
     if (stored.getVersion() > ends.get(index).getVersion()) {
+      ClusterInfo before = transaction.getCluster();
       Boots.markRestored(transaction);
+      // A leader has just given up its epoch, and a cluster that still waits has not reported.
+      long epoch = ends.get(index).getUnprovenEpoch();
+      if (epoch != 0 && !Leadership.isLeader(before) && !Boots.isWaiting(before)) {
+        EpochProofs.recordLostEpoch(transaction, epoch, before.getUuid());
+      }
     } else {
       transaction.updateCluster(cluster -> cluster.getBootBuilder().removeUncheckedEnds(index));
     }

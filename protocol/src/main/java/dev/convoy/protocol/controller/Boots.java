@@ -1,6 +1,5 @@
 package dev.convoy.protocol.controller;
 
-import dev.convoy.model.Epochs;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.BootInfo;
@@ -94,9 +93,7 @@ public final class Boots {
         transaction.putIndex(TailSources.setIncomplete(index.toBuilder(), holders).build());
       }
     } else if (Leadership.isLeader(before)) {
-      // The lowest higher value, so that the next promotion skips no number.
-      long epoch = before.getEpoch();
-      Leadership.resign(transaction, Epochs.isPacked(epoch) ? epoch + 1 : Epochs.pack(epoch, 0));
+      Leadership.resign(transaction, EpochProofs.getLowestEpochAbove(before.getEpoch()));
       Completeness.markIncomplete(transaction);
     }
   }

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.Epochs;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
@@ -111,6 +112,38 @@ public final class EpochProofs {
                 .setLeader(cluster.getLeader())
                 .setLeaderUuid(leaderUuid)
                 .build()));
+  }
+
+  /** Returns the last epoch that {@code cluster} has led and not proven, or 0. */
+  static long findOwnUnprovenEpoch(ClusterInfo cluster) {
+    return cluster.getLeadership().getEpochsList().stream()
+        .filter(
+            record ->
+                record.getOutcome() == EpochRecord.Outcome.UNPROVEN
+                    && record.getLeaderUuid().equals(cluster.getUuid()))
+        .mapToLong(EpochRecord::getEpoch)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Voids the proof of {@code epoch} that this cluster gave as {@code formerUuid} from a backup. An
+   * outcome never falls, so a new unproven epoch stands for the forgotten writes.
+   */
+  static void recordLostEpoch(Transaction transaction, long epoch, String formerUuid) {
+    putRecords(
+        transaction,
+        List.of(
+            EpochRecord.newBuilder()
+                .setEpoch(getLowestEpochAbove(epoch))
+                .setLeader(transaction.getCluster().getName())
+                .setLeaderUuid(formerUuid)
+                .build()));
+  }
+
+  /** The result keeps the number of {@code epoch}, so that the next promotion skips none. */
+  static long getLowestEpochAbove(long epoch) {
+    return Epochs.isPacked(epoch) ? epoch + 1 : Epochs.pack(epoch, 0);
   }
 
   /** Records that this leader has merged everything that {@code member} holds. */

@@ -62,9 +62,11 @@ final class WriteTarget {
    * leader may have the index, only a write that can add a document to a new one does.
    */
   boolean shouldBeCreated(WriteItem write) {
-    if (Leadership.isLeader(state.cluster())
-        && OutstandingTails.awaitsFormerLeader(state.cluster())) {
-      return canAppend(write) && BackingIndexNames.parseStreamName(name).equals(name);
+    // A follower's refusal to create a plain index makes it forward the item.
+    if (OutstandingTails.awaitsFormerLeader(state.cluster())
+        && (!BackingIndexNames.parseStreamName(name).equals(name)
+            || (Leadership.isLeader(state.cluster()) && !canAppend(write)))) {
+      return false;
     }
     return write.type() != WriteItem.Type.DELETE;
   }

@@ -39,6 +39,7 @@ final class ErasureReport {
             .toList();
     boolean isStorePending =
         placement.getCollectedStart() < garbageEnd
+            || placement.getRetainsObjects()
             || copies.stream().anyMatch(ErasureReport::mayHaveLeftObjects)
             // A follower's replaced commit may hold a tail that was rolled back.
             || (placement.hasUpstream()
@@ -64,6 +65,9 @@ final class ErasureReport {
       shard.put(
           "age_ms",
           Math.max(0, RunningTime.getMillis(state.cluster()) - placement.getGarbageSinceMillis()));
+    }
+    if (placement.getRetainsObjects()) {
+      shard.put("blocked_by", "restore");
     }
     copies.stream()
         .map(copy -> copy.status().getCompactionObstacle())

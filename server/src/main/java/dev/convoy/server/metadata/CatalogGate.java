@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,18 +120,31 @@ public record CatalogGate(
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** A client takes a 404 for a completed deletion, so it must hold for the leader too. */
+  /**
+   * A client takes a 404 or a skipped name for a completed deletion, so the name must be absent on
+   * the leader too.
+   */
   private CompletableFuture<RestResponse> deleteOnFollower(RestRequest request, Executor executor) {
+    if (request.getBoolean("ignore_unavailable", false)
+        || Stream.of("target", "name")
+            .anyMatch(key -> request.getParameter(key, "").matches("_all|.*\\*.*"))) {
+      return runInConfirmedCatalog(request, executor);
+    }
     return CompletableFuture.completedFuture(request)
         .thenCompose(request.route().handler()::handle)
         .exceptionallyCompose(
             failure ->
                 Async.unwrapFailure(failure) instanceof ConvoyException error
                         && error.getStatus() == 404
-                    ? waitForLeaderCatalog(request)
-                        .thenRun(request.context()::checkCredential)
-                        .thenComposeAsync(_ -> request.route().handler().handle(request), executor)
+                    ? runInConfirmedCatalog(request, executor)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<RestResponse> runInConfirmedCatalog(
+      RestRequest request, Executor executor) {
+    return waitForLeaderCatalog(request)
+        .thenRun(request.context()::checkCredential)
+        .thenComposeAsync(_ -> request.route().handler().handle(request), executor);
   }
 
   private CompletableFuture<?> waitForLeaderCatalog(RestRequest request) {
@@ -141,7 +155,7 @@ public record CatalogGate(
         () ->
             new ConvoyException(
                 ErrorCode.CATALOG_NOT_READY,
-                "the name is unknown here, and the leader cluster has not confirmed that it does not exist"));
+                "the request may name something that only the leader cluster has, and that cluster has not confirmed this catalog"));
   }
 
   private CompletableFuture<RestResponse> repeatIfOutdated(
@@ -176,7 +190,7 @@ public record CatalogGate(
   }
 
   private static boolean deletesMirroredEntry(Route route) {
-    return route.method().equals("DELETE")
+    return (route.method().equals("DELETE") || route.pattern().equals("/_aliases"))
         && changesCatalog(route)
         && !isDiagnostic(route)
         && !LOCAL_CHANGE_PATTERN.matcher(route.pattern()).find();
