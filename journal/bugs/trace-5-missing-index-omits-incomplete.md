@@ -8,6 +8,7 @@ Status: fixed
 - **How it shows.** `_search`, `_count` and `_pit` answer `index_not_found_exception` without `_freshness` for an index with an acknowledged document. The 404 of a
   get reports `incomplete`.
 - **Cause.** `TargetResolver` throws inside the planner of `ReadCoordinator.runAttempt`. Only `GetEndpoints.renderError` adds the freshness to a 404.
-- **Fix.** `ReadCoordinator` adds the freshness of the catalog to the 404 of every read.
+- **Fix.** `ReadCoordinator` adds the freshness of the catalog to that 404, as `error._freshness`.
+- **Failed attempt.** Beside `error`, the field broke the Elasticsearch Java client, as `ClientCompatibilityTest` showed. The script now reads both positions.
 - **Cost.** None. A 503 was rejected, since it would fail every search of a missing name while a region is dark.
 - **Script.** `system-tests/cases/merge/trace_5_missing_index_omits_incomplete.py`

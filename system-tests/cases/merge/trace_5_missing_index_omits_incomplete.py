@@ -22,7 +22,7 @@ def check_reads(cluster, home, east):
     for method, endpoint in (("GET", "_doc/1"), ("GET", "_search"), ("GET", "_count"), ("POST", "_pit?keep_alive=1s"),
                              ("GET", "_search?max_staleness=0&allow_incomplete=true")):
         status, response = send_request(east, method, f"/orders/{endpoint}")
-        results[endpoint] = (status, response.get("_freshness", {}).get("incomplete"))
+        results[endpoint] = (status, {**response.get("error", {}), **response}.get("_freshness", {}).get("incomplete"))
     return any(status in (200, 404) and not is_incomplete for status, is_incomplete in results.values()), f"(status, incomplete): {results}"
 
 

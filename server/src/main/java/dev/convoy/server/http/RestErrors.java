@@ -59,7 +59,8 @@ public final class RestErrors {
     details.setAll(formatCause(error));
     response.put("status", error.getStatus());
     if (error instanceof MissingTargetException missing) {
-      response.set("_freshness", missing.freshness.toJson());
+      // The Elasticsearch Java client cannot decode an error that has another object beside it.
+      details.set("_freshness", missing.freshness.toJson());
     }
     return response;
   }

@@ -21,7 +21,17 @@ final class NumericIds {
 
   /** Below these, {@code prefix} or {@code wildcard} is the name of a field. */
   private static final Set<String> FIELD_QUERIES =
-      Set.of("term", "terms", "match", "match_phrase", "range", "prefix", "wildcard");
+      Set.of(
+          "term",
+          "terms",
+          "match",
+          "match_phrase",
+          "range",
+          "geo_distance",
+          "geo_bounding_box",
+          "_geo_distance",
+          "prefix",
+          "wildcard");
 
   private NumericIds() {}
 
@@ -61,6 +71,9 @@ final class NumericIds {
   }
 
   private static boolean isPattern(TokenStreamContext context) {
+    if (context.inArray()) {
+      return false;
+    }
     TokenStreamContext parent = context.getParent();
     return isPatternQuery(parent)
         || switch (String.valueOf(context.currentName())) {
