@@ -1,13 +1,15 @@
 # workload-8: the merge of an unfollowed copy into a hidden index drops a version without a conflict entry
 
-Status: suspected
+Status: fixed
 
-- **Found by** the simulator, in 2 of 1,100 seeds of `--local`. It was not run on real processes, and the causes are from reading the traces.
-- **Kind.** Lost data. Trigger: a follower unfollows an index, a later leader merges the shared copy into another index of its name, and the unfollowed
+- **Found by** the simulator, in 2 of 1,100 seeds of `--local`. A model fixer reproduced it on real processes.
+- **Kind.** Lost data. Trigger: a follower unfollows an index, a later leader merges the shared copy with another index of its name, and the unfollowed
   copy then enters the catalog.
-- **How it showed.** When a group formed, the copy's document replaced one of the target, and no conflict entry was stored. After promotions, a delete in
-  an unfollowed copy of the target removed the other copy's document, which it had never seen.
-- **Probable cause.** `PageJoin` assumes that a hidden index gets no later writes. Its marks cover the target's version, because a leader logs merges
-  into both in one branch. `SeparateDeletes` does not apply to a join from another index.
-- **Untested fix.** `IndexAdoption.mergeUnfollowedCopy` makes such a hidden index visible under a recovered name, as for any index that was local.
-- **Seeds.** They were 1078 and 1157, and no longer show it. Seeds change with every change of the protocol.
+- **How it showed.** A delete in the unfollowed copy removed the other index's document, which it had never seen. In one seed, a group stored the copy's
+  document over one of the target, without a conflict entry.
+- **Cause.** The leader recovered the copy into the hidden index, and then joined that into the target by origin. `SeparateDeletes` did not apply to a join
+  from another index. A leader logs into both indices in one branch, so the marks of the hidden one could also cover the target's version.
+- **Fix.** `UnfollowedCopies.releaseHiddenIndices` first makes the hidden index visible under a recovered name, from feature level 3 on. Where the target
+  was the unfollowed one, `PageJoin` limits its separate deletes in a join from another index too.
+- **Cost.** The documents that were merged before are in both indices, and the recovered one may still have some that were deleted in the target.
+- **Tests.** `workload_8_unfollowed_copy_of_hidden_index.py` and `workload_8_delete_in_unfollowed_target.py`. A script that formed a group did not show the loss.

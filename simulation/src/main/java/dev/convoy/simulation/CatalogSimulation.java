@@ -175,7 +175,12 @@ public final class CatalogSimulation {
         RetentionChecker.checkUnitedCopies(unmerged, reported, leader.getState());
       }
     }
-    if (!isInterrupted()) {
+    // As in CatalogPoll.revealsTail, a leader that has deferred the adoption refuses the poll.
+    if (!isInterrupted()
+        && CatalogMarks.coversReader(
+            leader.getState().cluster().getCatalog(),
+            name,
+            reported.cluster().getCatalog().getSeenVersionsMap())) {
       leader.update(NOW_MILLIS, RoleChanges::applyBatch);
       MetadataDelta update = export(leader.getState(), name);
       runStep(member, "mirrors", transaction -> CatalogMirror.apply(transaction, update));

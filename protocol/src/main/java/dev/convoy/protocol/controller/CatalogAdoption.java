@@ -56,6 +56,7 @@ public final class CatalogAdoption {
   private static boolean mergeCatalog(Transaction transaction, ClusterState source) {
     // Earlier releases promoted a follower without this step.
     IndexMerges.releaseOrphans(transaction);
+    UnfollowedCopies.releaseHiddenIndices(transaction, source);
     mergeChanges(transaction, source);
     var adoption = new IndexAdoption(transaction, source);
     adoption.mergeSharedIndices();

@@ -1,11 +1,13 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.ShardPlacement;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,46 @@ final class UnfollowedCopies {
   static void recordOwnSettings(Transaction transaction, IndexInfo.Builder index) {
     index.getOwnSettingKeysList().forEach(key -> recordSetting(transaction, index.getUuid(), key));
     index.clearOwnSettingKeys();
+  }
+
+  /**
+   * Gives a recovered name to each hidden index of which {@code source} has an unfollowed copy. Its
+   * writes were not meant for the target, and as new writes they would repeat the target's origins.
+   */
+  static void releaseHiddenIndices(Transaction transaction, ClusterState source) {
+    if (!FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+      return;
+    }
+    for (IndexInfo remote : source.indicesByName().values()) {
+      IndexInfo local = transaction.getState().indices().get(remote.getUuid());
+      if (local != null
+          && !ClusterState.isVisible(local)
+          && hasUnknownCopy(remote, local)
+          && (remote.getUnfollowIdsCount() > 0 || !local.getFromJoiner())) {
+        releaseHiddenIndex(transaction, local);
+      }
+    }
+  }
+
+  private static void releaseHiddenIndex(Transaction transaction, IndexInfo hidden) {
+    ClusterState before = transaction.getState();
+    IndexInfo target = transaction.getIndex(hidden.getMergedInto());
+    for (ShardPlacement shard : transaction.listShards(target)) {
+      shard.getTailSourcesList().stream()
+          .filter(source -> source.getIndexUuid() == hidden.getUuid())
+          .findAny()
+          .ifPresent(source -> TailSources.remove(transaction, shard, source.getCluster()));
+    }
+    IndexMerges.removeFromTarget(transaction, hidden);
+    IndexInfo.Builder released =
+        hidden.toBuilder()
+            .clearMergedInto()
+            .setName(IndexRenames.selectFreeName(before, hidden.getName(), hidden));
+    IndexMerges.endJoinIfVisible(released);
+    transaction.putIndex(IndexRenames.recordRename(transaction, released, hidden).build());
+    Aliases.addAdoptedTarget(transaction, released.getName(), hidden.getName());
+    new RetentionGuard(transaction, before)
+        .extendPolicy(hidden.getUuid(), RetentionGuard.getEffectivePolicyName(before, hidden));
   }
 
   /** Adds to the leader's entry what the entry {@code remote} of {@code source} says of copies. */

@@ -12,6 +12,7 @@ import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.MergeWriter;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,13 +199,16 @@ final class PageJoin {
       HighWaterMarks ownMarks,
       HighWaterMarks offeredMarks,
       List<@Nullable Conflict> conflicts) {
+    Predicate<Origin> wasSeenHere = origin -> !hasRepeatedOrigins && ownMarks.covers(origin);
+    Predicate<Origin> wasSeenByHolder = origin -> !hasRepeatedOrigins && holderMarks.covers(origin);
+    own = separateDeletes.limitDelete(own, offered, wasSeenHere);
     if (!task.isFromOtherIndex()) {
-      own =
-          separateDeletes.limitDelete(
-              own, offered, origin -> !hasRepeatedOrigins && ownMarks.covers(origin));
-      offered =
-          separateDeletes.limitDelete(
-              offered, stored, origin -> !hasRepeatedOrigins && holderMarks.covers(origin));
+      offered = separateDeletes.limitDelete(offered, stored, wasSeenByHolder);
+      if (separateDeletes.wasDeleted(own, offered, wasSeenByHolder)) {
+        own = own.withOrigins(DocumentOrigins.NONE);
+      } else if (separateDeletes.wasDeleted(offered, own, wasSeenHere)) {
+        offered = offered.withOrigins(DocumentOrigins.NONE);
+      }
     }
     DocumentRecord joined = RecordJoin.joinRecords(own, offered);
     try {

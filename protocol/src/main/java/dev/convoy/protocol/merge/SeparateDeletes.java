@@ -27,6 +27,21 @@ record SeparateDeletes(Branch separateUntil) {
   }
 
   /**
+   * Returns whether a delete that {@link #limitDelete} has dropped had removed {@code record}. Only
+   * then does a log that has had a put hold an earlier one in its place.
+   *
+   * @param wasSeen whether the log of {@code other} is known to have had an operation
+   */
+  boolean wasDeleted(DocumentRecord record, DocumentRecord other, Predicate<Origin> wasSeen) {
+    DocumentOrigins origins = record.origins();
+    return origins.isPut()
+        && other.isLive()
+        && isSeparate(origins.base())
+        && origins.base().isAfter(other.origins().base())
+        && origins.streamOrigins().allMatch(wasSeen);
+  }
+
+  /**
    * Returns {@code record} without its last delete, if that must spare {@code other}.
    *
    * @param wasSeen whether the log of {@code record} is known to have had an operation

@@ -1,0 +1,25 @@
+# Review of the simulator's checks of local data
+
+A model fixer who did not write commit 69a7c003 reviewed its checker changes by reading them. No mutation was written for the gaps below.
+
+## Is anything unchecked that was checked before?
+
+| Change | Verdict |
+|---|---|
+| `DocumentChecker` skips the ids of once-local indices | No. Only `LocalDataChecker` fills `localIndices`, so the set is empty without `--local`. With it, a skipped id of another workload has no check of order or conflicts, because `LocalDataChecker` sees only its own writes. |
+| `CatalogChecker` accepts a follower's own stream order | No, for the same reason. A UUID stays exempt in every region and for the whole run, so `--local` would miss a follower that wrongly keeps such a generation writable. |
+| `ConvergenceChecker` leaves out the workload's write indices | No. The names are new, and `findUnwritableIndex` checks them, though only before the catalogs are united. |
+| `RetentionChecker` skips `localUuids` in the replaced-template check | No. Without `--local`, a follower owns only what it has created, which `Target.wasLocal` exempted before. With it, an unfollow also exempts the leader's copy, which is more than needed. |
+
+## Is `LocalDataChecker` as strict as docs/catalog.md?
+
+For lost puts it nearly is: each must be visible, in the conflict stream, or explained by a request. It is weaker in these points:
+
+- It checks only the final state of the leader, and has no updates or conditional writes.
+- `mayReplace` lets a leader's later delete of an id explain a loss in any index, also in a recovered one that the delete did not name.
+- `checkVisible` accepts the return of a deleted index if any cluster ever unfollowed one of the deleted UUIDs, even if that copy was deleted too.
+- `checkOrder` requires a delete to remove only the version that it directly replaced. An older version may return unnoticed.
+- A version in the conflict stream counts as kept even if nothing displaced it, and the erasure of entries after a delete is not checked.
+- The name under which a document ends is not checked, so neither is the rule that a local plain index is never merged with another.
+
+`RetentionChecker.checkUnitedCopies` is stricter than the docs in [one case](bugs/workload-9-untraced-seeds-with-local-data.md), and is not run for a member that was not a leader.

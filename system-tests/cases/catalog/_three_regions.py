@@ -1,0 +1,41 @@
+"""Helpers of the cases that promote home, east and west in turn, without a group."""
+from _local_indices import put_documents, wait_for_count
+
+from common import call_api, send_request, wait_until
+
+REGIONS = ("home", "east", "west")
+
+
+def follow_without_group(cluster):
+    """Makes east and west follow everything on home, and returns the three ports."""
+    ports = [cluster.get_port(region) for region in REGIONS]
+    for port in ports:
+        call_api(port, "DELETE", "/_failover/group")
+    put_documents(ports[0], "sync", [0], "home")
+    for port in ports[1:]:
+        call_api(port, "PUT", "/_ccr/auto_follow/home", {"remote_cluster": "home", "leader_index_patterns": ["*"]})
+        wait_for_count(port, "sync", 1)
+    return ports
+
+
+def isolate_region(cluster, region):
+    for other in REGIONS:
+        if other != region:
+            cluster.run_command("partition", region, other)
+
+
+def promote_region(port):
+    call_api(port, "POST", "/_failover/promote")
+    wait_until(lambda: send_request(port, "GET", "/_failover/writable")[0] == 200, 30, f"port {port} is writable")
+
+
+def unfollow_index(port, index):
+    """Retries the 503 that a pending merge causes."""
+    wait_until(lambda: send_request(port, "POST", f"/{index}/_ccr/unfollow")[0] == 200, 30, f"port {port} unfollows {index}")
+
+
+def delete_absent_ids(port, index, ids):
+    for document_id in ids:
+        status = send_request(port, "DELETE", f"/{index}/_doc/{document_id}")[0]
+        if status != 404:
+            raise RuntimeError(f"the delete of {document_id} got status {status}")
