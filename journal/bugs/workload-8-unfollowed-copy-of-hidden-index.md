@@ -12,4 +12,5 @@ Status: fixed
 - **Fix.** `UnfollowedCopies.releaseHiddenIndices` first makes the hidden index visible under a recovered name, from feature level 3 on. Where the target
   was the unfollowed one, `PageJoin` limits its separate deletes in a join from another index too.
 - **Cost.** The documents that were merged before are in both indices, and the recovered one may still have some that were deleted in the target.
-- **Tests.** `workload_8_unfollowed_copy_of_hidden_index.py` and `workload_8_delete_in_unfollowed_target.py`. A script that formed a group did not show the loss.
+- **Test.** `workload_8_unfollowed_copy_of_hidden_index.py`. Two other scripts showed no loss before the fix: one formed a group, and one deleted in an
+  unfollowed target, which needs the hidden index to be joined before the former leader's tail. So no test fails without the change of `PageJoin`.

@@ -2,7 +2,7 @@
 
 Promise: A delete from before the promotion removes only versions that its copy had seen.
 Steps: west unfollows home's `orders`. East is promoted without that index, creates its own, and merges home's into it.
-West deletes east's ids, which its copy lacks. West is promoted during a partition, then home is, and west returns.
+West deletes east's ids, which its copy lacks. West is promoted during a partition, then home and east are, and west returns.
 Expected: east's documents stay. Actual: they are in no index and no conflict entry.
 --control leaves out the deletes.
 """
@@ -29,8 +29,12 @@ def check_documents(cluster):
     expected |= put_documents(west, "orders", range(100, 120), "west")
     isolate_region(cluster, "west")
     promote_region(west)
+    # Epochs of one number have a random order, so it takes two promotions to exceed west's.
     promote_region(home)
-    merge_former_leader(cluster, home)
+    put_documents(home, "sync", [2], "home")
+    wait_for_count(east, "sync", 3)
+    promote_region(east)
+    merge_former_leader(cluster, east)
     lost = set()
     for port in (home, east):
         wait_until(lambda port=port: (count_documents(port, "orders*")[1] or 0) > 20, 60, f"port {port} has west's documents")
