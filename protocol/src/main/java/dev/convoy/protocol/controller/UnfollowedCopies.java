@@ -7,7 +7,6 @@ import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
-import dev.convoy.model.proto.ShardPlacement;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -78,14 +77,7 @@ final class UnfollowedCopies {
 
   private static void releaseHiddenIndex(Transaction transaction, IndexInfo hidden) {
     ClusterState before = transaction.getState();
-    IndexInfo target = transaction.getIndex(hidden.getMergedInto());
-    for (ShardPlacement shard : transaction.listShards(target)) {
-      shard.getTailSourcesList().stream()
-          .filter(source -> source.getIndexUuid() == hidden.getUuid())
-          .findAny()
-          .ifPresent(source -> TailSources.remove(transaction, shard, source.getCluster()));
-    }
-    IndexMerges.removeFromTarget(transaction, hidden);
+    IndexMerges.cancelMerge(transaction, hidden);
     IndexInfo.Builder released =
         hidden.toBuilder()
             .clearMergedInto()
