@@ -1,6 +1,6 @@
 # ratis-5: an index that is created and deleted before a boot's first sweep keeps its objects for good
 
-Status: open
+Status: fixed
 
 Found by a model tester of the object store. Kind: broken erasure. Trigger: the cluster boots while its store is down, so that the sweep backs off, by up to
 ten minutes. Meanwhile an index is uploaded and deleted, and the node that sweeps restarts. 034bf420 has no list of orphans.
@@ -20,10 +20,12 @@ and deleted after the boot. Only `MaintenancePlanner.removedShards`, in the swee
 
 By reading, `StoreMaintenance.sweepDeletedShards` also drops that list when a deletion fails, as each does for 10 s after the store has returned.
 
-## Proposed fix, untested
+## Fix
 
-While `unswept_boot_version` is present, the controller records the UUIDs of deleted indices in `MetadataHistory`, and those are never orphans. A deletion
-also removes its UUID from `orphaned_indices`.
+While `unswept_boot_version` is present, the controller records deleted indices in `MetadataHistory.deleted_indices`, and those are never orphans. The
+full listing that follows a failed deletion therefore deletes them too.
+
+Cost: up to 2 KiB of metadata until the first sweep. The list holds the latest 256 indices; the objects of earlier ones can still be kept and logged.
 
 ## Test
 

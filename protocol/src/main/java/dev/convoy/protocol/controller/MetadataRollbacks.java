@@ -5,6 +5,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.MetadataHistory;
 import dev.convoy.model.proto.MetadataPosition;
 import dev.convoy.model.proto.RecordOrphanedIndices;
+import java.util.List;
 
 /**
  * Detects that the controllers have lost committed metadata, after which they reuse its versions.
@@ -14,6 +15,7 @@ import dev.convoy.model.proto.RecordOrphanedIndices;
  */
 public final class MetadataRollbacks {
   static final int MAX_ENDED_BRANCHES = 32;
+  private static final int MAX_DELETED_INDICES = 256;
 
   /** How a state relates to an earlier {@link MetadataPosition}. */
   public enum Ancestry {
@@ -117,18 +119,43 @@ public final class MetadataRollbacks {
   public static boolean isOrphaned(ClusterState state, long indexUuid, long maxGeneration) {
     MetadataHistory history = state.cluster().getHistory();
     return history.getOrphanedIndicesList().contains(indexUuid)
-        || (history.hasUnsweptBootVersion() && maxGeneration > history.getUnsweptBootVersion());
+        || (history.hasUnsweptBootVersion()
+            && maxGeneration > history.getUnsweptBootVersion()
+            && !history.getDeletedIndicesList().contains(indexUuid));
+  }
+
+  /** Keeps the first sweep after a boot from taking a deleted index for a forgotten one. */
+  static void recordDeletion(Transaction transaction, long indexUuid) {
+    MetadataHistory history = transaction.getCluster().getHistory();
+    if (history.hasUnsweptBootVersion()) {
+      int count = history.getDeletedIndicesCount();
+      List<Long> retainedUuids =
+          history
+              .getDeletedIndicesList()
+              .subList(Math.max(0, count + 1 - MAX_DELETED_INDICES), count);
+      transaction.updateCluster(
+          cluster ->
+              cluster
+                  .getHistoryBuilder()
+                  .clearDeletedIndices()
+                  .addAllDeletedIndices(retainedUuids)
+                  .addDeletedIndices(indexUuid));
+    }
   }
 
   static void recordOrphans(Transaction transaction, RecordOrphanedIndices sweep) {
     if (sweep.getBranchId() == transaction.getCluster().getHistory().getBranchId()) {
+      List<Long> deletedUuids = transaction.getCluster().getHistory().getDeletedIndicesList();
+      List<Long> orphanUuids =
+          sweep.getIndexUuidsList().stream().filter(uuid -> !deletedUuids.contains(uuid)).toList();
       transaction.updateCluster(
           cluster ->
               cluster
                   .getHistoryBuilder()
                   .clearUnsweptBootVersion()
+                  .clearDeletedIndices()
                   .clearOrphanedIndices()
-                  .addAllOrphanedIndices(sweep.getIndexUuidsList()));
+                  .addAllOrphanedIndices(orphanUuids));
     }
   }
 

@@ -251,6 +251,7 @@ public final class Transaction {
     }
     applyStep(step);
     CatalogChanges.recordInitialDeletion(this, index);
+    MetadataRollbacks.recordDeletion(this, index.getUuid());
     removeOwnedChanges(ChangeKeys.forSetting(index.getUuid(), ""));
     // The name of a hidden index belongs to its target.
     if (ClusterState.isVisible(index)) {
