@@ -12,7 +12,7 @@ another went through the list against the manual and the code. The numbers are t
 | X3 | An election can lose writes unnoticed after a disk snapshot is restored | Fixed in [journal-3](bugs/journal-3-snapshot-and-lost-disk-lose-writes.md), [repair-2](bugs/repair-2-old-disk-of-only-voter.md) and [stale-1](bugs/stale-1-missed-boot-is-not-reported.md). The rest is [repair-1](bugs/repair-1-majority-of-snapshots.md) |
 | X4 | Two clusters acknowledge after `force`, without a group, before a join, or if a clock stops | A stopped monotonic clock is fixed in [journal-15](bugs/journal-15-suspended-leader-keeps-lease.md); the rest of that is [residual-19](bugs/residual-19-stopped-clocks-keep-lease.md). The others stay: [two clusters](#two-clusters) |
 | X5, X6 | `incomplete` can miss writes after restores, `force` or `accept_loss` | [journal-14](bugs/journal-14-reads-claim-to-be-complete-after-restores-force.md) |
-| X7 | After restores, new writes can lose to old ones, and both copies of an event can be lost | Fixed in [journal-5](bugs/journal-5-restored-leader-with-slow-clock.md) and [journal-1](bugs/journal-1-two-restores-lose-retried-event.md). The rest is [restore-1](bugs/restore-1-restored-leader-without-evidence-loses-write.md) and [events-1](bugs/events-1-compacted-removal-is-not-undone.md) |
+| X7 | After restores, new writes can lose to old ones, and both copies of an event can be lost | Fixed in [journal-5](bugs/journal-5-restored-leader-with-slow-clock.md) and [journal-1](bugs/journal-1-two-restores-lose-retried-event.md). The rest is [restore-1](bugs/restore-1-restored-leader-without-evidence-loses-write.md) and [events-2](bugs/events-2-old-removal-is-not-undone.md) |
 | X8 | A deleted source can stay in the conflict stream | Fixed in [merge-5](bugs/merge-5-conflict-entry-not-erased.md) |
 | X9 | A deletion or revocation can be missing | Fixed in [journal-12](bugs/journal-12-restored-joiner-revives-deletions.md), [journal-13](bugs/journal-13-second-merge-voids-deletion.md) and [journal-25](bugs/journal-25-restore-revives-revoked-key.md). The rest is [restore-2](bugs/restore-2-cluster-out-of-reach-accepts-revoked-key.md) |
 | X10 | Automatic failover needs three clusters | Stays: [two clusters](#two-clusters) |
@@ -26,7 +26,7 @@ another went through the list against the manual and the code. The numbers are t
 | X18, X19 | Erasure needs a store, waits for downtime, and keeps ids | `_erasure` reports what remains, since [operator-11](bugs/operator-11-cancelled-download-stays.md), [operator-12](bugs/operator-12-erasure-omits-drained-node.md) and [operator-13](bugs/operator-13-erasure-omits-objects-after-restore.md). For ids, see [journal-26](bugs/journal-26-certificates-reach-every-cluster-deleted-ids.md) |
 | X20 | Creations, rollovers and mappings are acknowledged by the leader alone | Stays: [asynchronous following](#asynchronous-following) |
 | X21 | A controller of the first release deletes targets in turn, and by its wall clock | That code is released. A partial deletion gets a 503 that says so. See [journal-7](bugs/journal-7-retention-delete-early-around.md) and [residual-7](bugs/residual-7-old-controller-applies-ambiguous-policy.md) |
-| X23 | `accept_data_loss` gives up writes, and `_trust_local_log` drops indices | A repair keeps the most that any copy holds ([writes-8](bugs/writes-8-repair-prefers-empty-learner.md), [repair-3](bugs/repair-3-compacted-search-replica.md)), and unknown copies are set aside ([journal-9](bugs/journal-9-trust-local-log-deletes-indices.md)) |
+| X23 | `accept_data_loss` gives up writes, and `_trust_local_log` drops indices | A repair keeps the most that any copy holds ([writes-8](bugs/writes-8-repair-prefers-empty-learner.md); see also [repair-3](bugs/repair-3-compacted-search-replica.md)), and unknown copies are set aside ([journal-9](bugs/journal-9-trust-local-log-deletes-indices.md)) |
 | X26 | A point in time ends with its copies' nodes | The next page gets an error, never other hits |
 | X27 | A node certificate reaches every cluster, and cannot be revoked singly | Stays: [journal-26](bugs/journal-26-certificates-reach-every-cluster-deleted-ids.md). Revocation would be a new feature, and was not attempted |
 | X28 | The clients' bulk helpers drop some retryable items | Stays: [unknown outcomes](#unknown-outcomes). The rsyslog example is fixed in [clients-1](bugs/clients-1-rsyslog-discards-events.md) |
