@@ -2,7 +2,9 @@
 
 Steps: a shard has one voter and a search replica, both compacted with 200 documents. The store loses the shard's objects, and the voter its
 disk. Call _repair?accept_data_loss=true.
-Expected: 200 documents, since the search replica holds them all. Actual: the search replica is reset to the voter's empty log.
+Expected: 200 documents, since the search replica holds them all. If the repair is refused, the case removes the voter as the log advises.
+Actual: the search replica is reset to the voter's empty log.
+--discard answers the refusal by dropping the search replica, after which the shard must start empty.
 --control leaves out the compaction. --remove removes the voter's node in place of starting it empty, which keeps the documents.
 """
 import pathlib
@@ -11,7 +13,11 @@ import sys
 from _writes import IS_CONTROL, create_index_on_node, list_copies
 
 from common import call_api, count_documents, send_request, wait_until, write_events
-from faults import get_health, run_fault_scenario
+from faults import count_log_lines, get_health, run_fault_scenario
+
+
+def remove_voter(port):
+    wait_until(lambda: send_request(port, "POST", "/_nodes/home-3/_remove")[0] == 200, 30, "home-3 is removed")
 
 
 def run_case(cluster):
@@ -36,16 +42,35 @@ def run_case(cluster):
         path.unlink()
     cluster.erase_data("home-3")
     if "--remove" in sys.argv:
-        wait_until(lambda: send_request(port, "POST", "/_nodes/home-3/_remove")[0] == 200, 30, "home-3 is removed")
+        remove_voter(port)
     else:
         cluster.run_command("start", "home-3")
         wait_until(lambda: get_health(port) == "red", 60, "the shard has no primary")
     call_api(port, "POST", f"/{index}/_repair?accept_data_loss=true")
-    wait_until(lambda: send_request(port, "PUT", f"/{index}/_doc/later?timeout=5s", {"serial": -1})[0] in (200, 201), 120, "the shard takes writes")
+
+    def try_write():
+        return send_request(port, "PUT", f"/{index}/_doc/later?timeout=5s", {"serial": -1})[0] in (200, 201)
+
+    def is_refused():
+        return count_log_lines(cluster, "cannot fetch the operations of the compacted copies") > 0
+
+    wait_until(lambda: is_refused() or try_write(), 120, "the repair has finished or is refused")
+    expected_count = 201
+    if is_refused():
+        if try_write() or get_health(port) != "red":
+            return True, "the shard is available after a refused repair"
+        if "--discard" in sys.argv:
+            call_api(port, "PUT", f"/{index}/_settings", {"index.number_of_search_replicas": 0})
+            expected_count = 1
+        else:
+            cluster.run_command("kill", "home-3")
+            remove_voter(port)
+            call_api(port, "POST", f"/{index}/_repair?accept_data_loss=true")
+    wait_until(try_write, 120, "the shard takes writes")
     parameters = "preference=_primary&max_staleness=0"
     wait_until(lambda: count_documents(port, index, parameters)[0] == 200, 60, "the primary answers")
     document_count = count_documents(port, index, parameters)[1]
-    return document_count != 201, f"200 documents before the repair; {document_count} after it and one more write"
+    return document_count != expected_count, f"200 documents before the repair; {document_count} after it and one more write"
 
 
 run_fault_scenario(run_case, 1, 4)

@@ -12,6 +12,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.UpdateIndexSettings;
 import dev.convoy.protocol.controller.IndexSettings;
 import dev.convoy.protocol.replication.CopyHealth;
+import dev.convoy.protocol.store.ObjectKey;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +60,56 @@ class ScriptedRepairTest extends ScriptedTestCase {
 
           home.store.available = true;
           lostMachines.forEach(Machine::startProcess);
+          simulation.writing = true;
+        });
+  }
+
+  @Test
+  void repairIsRefusedWhileOnlyCompactedSearchReplicasHoldTheWrites() {
+    runScript(
+        7,
+        () -> {
+          addSearchReplicas();
+          ShardId shardId = ShardId.fromKey(getPlainShard().getKey());
+          List<String> searchReplicas = getPlainShard().getSearchReplicasList();
+          waitUntil(
+              () ->
+                  searchReplicas.stream()
+                      .allMatch(name -> home.findCopy(name, shardId).getHistoryStart() > 0));
+          simulation.writing = false;
+          scheduler.runFor(5 * SECOND);
+          Machine searchReplica = home.getMachine(searchReplicas.getFirst());
+          long committedEnd = getAppliedEnd(searchReplica);
+
+          List<Machine> voters = listVotersWithPrimaryFirst();
+          for (Machine voter : voters) {
+            voter.stopProcess(false);
+            voter.disk = new Disk();
+          }
+          ObjectKey manifestKey = ObjectKey.parse(getPlainShard().getCommit().getManifestKey());
+          while (home.store.isIntact(manifestKey)) {
+            home.store.damageObjects(scheduler);
+          }
+          voters.forEach(Machine::startProcess);
+          waitUntil(this::isPlainShardQuarantined);
+          acceptDataLoss();
+          scheduler.runFor(15 * SECOND);
+          assertThat(isPlainShardQuarantined()).isTrue();
+          assertThat(getAppliedEnd(searchReplica)).isGreaterThanOrEqualTo(committedEnd);
+
+          voters.forEach(machine -> machine.stopProcess(false));
+          scheduler.runFor(5 * SECOND);
+          for (Machine voter : voters) {
+            voter.disk = new Disk();
+            home.submitCommand(Command.newBuilder().setRemoveNode(voter.host.name));
+          }
+          scheduler.runFor(SECOND);
+          acceptDataLoss();
+          scheduler.runFor(15 * SECOND);
+          assertThat(getAppliedEnd(listVotersWithPrimaryFirst().getFirst()))
+              .isGreaterThanOrEqualTo(committedEnd);
+
+          voters.forEach(Machine::startProcess);
           simulation.writing = true;
         });
   }

@@ -8,6 +8,7 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.controller.MemberReports;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class Candidate implements CopyRole {
   private @Nullable String nominee;
   private boolean reportDue;
   private boolean blockedByLoss;
+  private boolean blockedByCompactedCopy;
   private @Nullable ShardReport incarnationRequest;
   private boolean restoreAttempted;
   private @Nullable StoredCommit damagedCommit;
@@ -43,7 +45,7 @@ final class Candidate implements CopyRole {
 
   /** Returns whether the last count found that no voter is known to hold all committed records. */
   boolean isBlockedByLoss() {
-    return blockedByLoss;
+    return blockedByLoss || blockedByCompactedCopy;
   }
 
   /** Returns whether the requested incarnation has begun, or a repair may be able to continue. */
@@ -99,6 +101,9 @@ final class Candidate implements CopyRole {
     }
     if (copy.log.getEnd() < placement.getCommit().getEnd()) {
       restoreOrDiscardCommit();
+      return false;
+    }
+    if (quarantineIfCompactedCopyIsAhead()) {
       return false;
     }
     if (placement.getTerm() > 1) {
@@ -174,7 +179,9 @@ final class Candidate implements CopyRole {
   private void restoreOrDiscardCommit() {
     ShardPlacement placement = copy.getPlacement();
     if ((restoreAttempted && CopyFailurePolicy.hasUpstream(placement, copy.getIndex()))
-        || (placement.getCommit().equals(damagedCommit) && mayDiscardDamagedCommit())) {
+        || (placement.getCommit().equals(damagedCommit)
+            && mayDiscardDamagedCommit()
+            && !quarantineIfCompactedCopyIsAhead())) {
       reportDue |= !discardsCommit;
       discardsCommit = true;
     } else {
@@ -182,6 +189,27 @@ final class Candidate implements CopyRole {
       copy.intake.startRebuild(
           new RebuildRequest(placement.getTerm(), false, "", null, placement.getCommit()));
     }
+  }
+
+  /** Returns whether the election is refused, because its winner would reset such a copy. */
+  private boolean quarantineIfCompactedCopyIsAhead() {
+    Map<String, Long> ends = collector.findCompactedCopiesAhead();
+    if (!ends.isEmpty() && !blockedByCompactedCopy) {
+      copy.emitEvent(
+          ReplicationEvent.Type.QUARANTINE,
+          ("the best voter has committed end %d and end %d, and cannot fetch the operations of the"
+                  + " compacted copies with the committed ends %s. To keep them, stop and remove"
+                  + " the voters %s and repair with [accept_data_loss]. To discard them, stop and"
+                  + " remove the nodes %s")
+              .formatted(
+                  copy.log.getCommittedEnd(),
+                  copy.log.getEnd(),
+                  ends,
+                  copy.getPlacement().getVotersList(),
+                  ends.keySet()));
+    }
+    blockedByCompactedCopy = !ends.isEmpty();
+    return blockedByCompactedCopy;
   }
 
   /**

@@ -130,7 +130,8 @@ final class DamagedShards {
         String cause =
             damage != null
                 ? damage.cause
-                : "a majority of the voters is damaged or removed, or crashed beside such a voter";
+                : "a majority of the voters is damaged or removed, or crashed beside such a voter,"
+                    + " or every voter is behind a compacted copy";
         copies.put(copy.shardId, new DamagedCopy(copy.shardId, CopyHealth.QUARANTINED, cause));
       }
     }

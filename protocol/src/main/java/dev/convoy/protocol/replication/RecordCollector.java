@@ -4,9 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoredCommit;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Continues a candidate's log with the committed records that other copies hold, before an election
@@ -24,6 +30,9 @@ final class RecordCollector {
 
   /** The nodes that have no record at the current committed end. */
   private final Set<String> exhaustedHolders = new HashSet<>();
+
+  /** The committed end of each node whose last answer was that it has compacted the records. */
+  private final Map<String, Long> compactedEnds = new HashMap<>();
 
   private final Set<String> reportedHolders = new HashSet<>();
   private boolean isFetching;
@@ -66,13 +75,35 @@ final class RecordCollector {
     return !isFetching;
   }
 
+  /**
+   * Returns the committed ends, by node, of the copies without a vote that hold operations which
+   * this log lacks and cannot fetch. Call it once {@link #collectRecords} has returned true.
+   *
+   * <p>Uncommitted records count as present unless a loss is accepted, as in {@link
+   * #tryAppendRecords}.
+   */
+  Map<String, Long> findCompactedCopiesAhead() {
+    ShardPlacement placement = copy.getPlacement();
+    long ownEnd = placement.getAcceptsDataLoss() ? copy.log.getCommittedEnd() : copy.log.getEnd();
+    Map<String, Long> ends = new TreeMap<>();
+    for (String holder : Quorum.listHolders(placement)) {
+      long end = compactedEnds.getOrDefault(holder, 0L);
+      if (end > ownEnd
+          && !Quorum.isVoter(placement, holder)
+          && node.state.nodes().containsKey(holder)) {
+        ends.put(holder, end);
+      }
+    }
+    return ends;
+  }
+
   private void fetchRecordsIfDue(NodeInfo holder) {
     isThrottled = node.host.isCongested() || node.host.isDiskFull() || hasApplyBacklog();
     if (isFetching || isThrottled || node.host.getNanoTime() - retryAtNanos < 0) {
       return;
     }
     isFetching = true;
-    long start = copy.log.getCommittedEnd();
+    long start = findFetchStart();
     var request =
         new RecordRequest(
             copy.shardId, start, requireNonNull(copy.log.getWindow().findDigest(start)));
@@ -84,6 +115,11 @@ final class RecordCollector {
           public void onSuccess(RecordBatch records) {
             finishFetch(
                 () -> {
+                  if (records.operationCount() == 0 && records.end() > start) {
+                    compactedEnds.put(holder.getName(), records.end());
+                  } else {
+                    compactedEnds.remove(holder.getName());
+                  }
                   if (records.operationCount() == 0 || !tryAppendRecords(request, records)) {
                     exhaustedHolders.add(holder.getName());
                   } else {
@@ -99,6 +135,20 @@ final class RecordCollector {
             finishFetch(() -> reportDelay(holder.getName(), cause));
           }
         });
+  }
+
+  /**
+   * A crash can hide the commit of records that the other copies have since compacted. The stored
+   * commit's digest proves that they are committed.
+   */
+  private long findFetchStart() {
+    StoredCommit commit = copy.getPlacement().getCommit();
+    long committedEnd = copy.log.getCommittedEnd();
+    return commit.getEnd() > committedEnd
+            && commit.getEnd() <= copy.log.getEnd()
+            && Objects.equals(copy.log.getWindow().findDigest(commit.getEnd()), commit.getDigest())
+        ? commit.getEnd()
+        : committedEnd;
   }
 
   private boolean hasApplyBacklog() {

@@ -31,6 +31,9 @@ public record RecordRequest(ShardId shardId, long fromSeqNo, long digest) {
    * Yields, now or later, the next committed records of the copy on {@code replication}, or an
    * empty batch. Call it on the protocol's thread. If the copy fails meanwhile, there may be no
    * callback.
+   *
+   * <p>An empty batch is at {@code fromSeqNo}, unless the copy is compacted beyond that. Then it is
+   * at the copy's committed end.
    */
   public void readRecords(ReplicationNode replication, RebuildHost.Callback<RecordBatch> callback) {
     NodeContext node = replication.node;
@@ -43,7 +46,14 @@ public record RecordRequest(ShardId shardId, long fromSeqNo, long digest) {
     long committedEnd = copy.log.getCommittedEnd();
     int maxBytes = node.settings.chunkBytes();
     if (fromSeqNo < window.getStart()) {
-      copy.host.readHistory(fromSeqNo, maxBytes, slice -> callback.onSuccess(selectRecords(slice)));
+      copy.host.readHistory(
+          fromSeqNo,
+          maxBytes,
+          slice ->
+              callback.onSuccess(
+                  slice == null && fromSeqNo < copy.host.getHistoryStart()
+                      ? RecordBatch.empty(committedEnd)
+                      : selectRecords(slice)));
     } else if (fromSeqNo < committedEnd && Objects.equals(window.findDigest(fromSeqNo), digest)) {
       callback.onSuccess(window.read(fromSeqNo, committedEnd, maxBytes));
     } else {

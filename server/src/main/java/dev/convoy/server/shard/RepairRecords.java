@@ -30,8 +30,9 @@ final class RepairRecords {
         .thenApply(
             response -> {
               var input = new ByteReader(response);
-              return new RecordBatch(
-                  request.fromSeqNo(), input.readVarInt(), input.readByteArray());
+              var records =
+                  new RecordBatch(request.fromSeqNo(), input.readVarInt(), input.readByteArray());
+              return input.remaining() > 0 ? RecordBatch.empty(input.readVarLong()) : records;
             });
   }
 
@@ -57,11 +58,15 @@ final class RepairRecords {
         .thenApplyAsync(
             records ->
                 encodeRecords(
-                    records.operationCount() > 0 ? records : readSetAsideFiles(context, request)),
+                    request,
+                    records.operationCount() > 0
+                        ? records
+                        : readSetAsideFiles(context, request, records)),
             context.workers);
   }
 
-  private static RecordBatch readSetAsideFiles(ShardContext context, RecordRequest request) {
+  private static RecordBatch readSetAsideFiles(
+      ShardContext context, RecordRequest request, RecordBatch fallback) {
     try {
       for (Path directory :
           context.directory.getDamageDirectory().listFileDirectories(request.shardId())) {
@@ -73,16 +78,19 @@ final class RepairRecords {
           return records;
         }
       }
-      return RecordBatch.empty(request.fromSeqNo());
+      return fallback;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
   }
 
-  private static byte[] encodeRecords(RecordBatch records) {
+  private static byte[] encodeRecords(RecordRequest request, RecordBatch records) {
     var output = new ByteWriter(records.bytes().length + 16);
     output.writeVarLong(records.operationCount());
     output.writeByteArray(records.bytes());
+    if (records.operationCount() == 0 && records.end() > request.fromSeqNo()) {
+      output.writeVarLong(records.end());
+    }
     return output.toByteArray();
   }
 }
