@@ -66,6 +66,7 @@ class ScriptedRepairTest extends ScriptedTestCase {
 
   @Test
   void repairIsRefusedWhileOnlyCompactedSearchReplicasHoldTheWrites() {
+    compactsHistory = true;
     runScript(
         7,
         () -> {
@@ -110,6 +111,35 @@ class ScriptedRepairTest extends ScriptedTestCase {
               .isGreaterThanOrEqualTo(committedEnd);
 
           voters.forEach(Machine::startProcess);
+          simulation.writing = true;
+        });
+  }
+
+  @Test
+  void repairSucceedsIfACrashHidTheCommitOfCompactedRecords() {
+    compactsHistory = true;
+    runScript(
+        7,
+        () -> {
+          addSearchReplicas();
+          ShardId shardId = ShardId.fromKey(getPlainShard().getKey());
+          List<Machine> voters = listVotersWithPrimaryFirst();
+          SimulatedCopy primary = getPrimary(home, shardId);
+          waitUntil(() -> primary.getContents().getCompactionStatus().garbageCount() > 0);
+          simulation.writing = false;
+          waitUntil(() -> primary.getApplied().lastResetEnd == primary.getAppliedEnd());
+          voters.subList(1, 3).forEach(machine -> machine.stopProcess(false));
+          long committedEnd = primary.getAppliedEnd();
+          String searchReplica = getPlainShard().getSearchReplicas(0);
+          waitUntil(() -> home.findCopy(searchReplica, shardId).getHistoryStart() == committedEnd);
+
+          voters.getFirst().stopProcess(false);
+          voters.getFirst().disk = new Disk();
+          voters.forEach(Machine::startProcess);
+          waitUntil(this::isPlainShardQuarantined);
+          acceptDataLoss();
+          scheduler.runFor(15 * SECOND);
+          assertThat(isPlainShardQuarantined()).isFalse();
           simulation.writing = true;
         });
   }

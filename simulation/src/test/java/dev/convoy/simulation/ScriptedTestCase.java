@@ -23,6 +23,7 @@ abstract class ScriptedTestCase {
 
   final Scheduler scheduler;
   boolean hasFailoverGroup;
+  boolean compactsHistory;
   long leaseMillis = 2_000;
   World world;
   Simulation simulation;
@@ -42,7 +43,8 @@ abstract class ScriptedTestCase {
             hasFailoverGroup,
             SETTINGS,
             leaseMillis,
-            50 * MILLISECOND,
+            // An odd write interval enables World.compactsHistory.
+            50 * MILLISECOND + (compactsHistory ? 1 : 0),
             false,
             SECOND,
             List.of(),
