@@ -1,6 +1,6 @@
-# Review of the checks that the fixes of stale-1, boot-1 and ratis-1 to ratis-4 changed
+# Review of the checks that the fixes of stale-1, boot-1 and ratis-1 to ratis-5 changed
 
-A model tester that wrote none of these changes read each one. The fix of ratis-5 was not available yet.
+A model tester that wrote none of these changes read each one. The fix of ratis-5 changes no check. It was read, but not run.
 
 | Fix | Check | Verdict |
 |---|---|---|
@@ -22,7 +22,7 @@ and for a shard with an upstream, and needs a test of its own.
 
 ## Runs on real processes
 
-With these fixes, before that of [confirm-1](bugs/confirm-1-foreign-leader-runs-commands.md), each of the following ended with green health and the expected writes:
+With the other fixes, before that of [confirm-1](bugs/confirm-1-foreign-leader-runs-commands.md), each of the following ended with green health and the expected writes:
 
 - The replacement of a disk beside running peers, and in a stopped cluster with `_trust_local_log`.
 - One old disk, and a later kill of all nodes.
