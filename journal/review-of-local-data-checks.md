@@ -23,3 +23,24 @@ For lost puts it nearly is: each must be visible, in the conflict stream, or exp
 - The name under which a document ends is not checked, so neither is the rule that a local plain index is never merged with another.
 
 `RetentionChecker.checkUnitedCopies` is stricter than the docs in [one case](bugs/workload-9-untraced-seeds-with-local-data.md), and is not run for a member that was not a leader.
+
+## Two later changes
+
+A model tester who wrote neither change reviewed them.
+
+**`DocumentChecker.keepLaterCreates` (95fcc887) is as strict as its promise for imported events.** This verdict is from reading.
+
+- It replaces one expected outcome by another, and allows no additional one. A deleted event that returns now fails the check.
+- A joiner takes no write after its offer, which precedes the adoption. Its event therefore precedes, in real time, any delete in a generation that
+  was created after the adoption. That delete must still have found a copy.
+- One gap: `wasAdoptedBefore` tests the generation, not whether the write is the import. If a client updated the joiner's copy after that delete,
+  the checker would expect the update to be lost. The product makes such an update wait for the removal, and this check would not notice if it stopped.
+
+**`CatalogSimulation`'s refusal to mirror (e8699410) is as strict as its promise.**
+
+- The condition is that of `CatalogPoll.revealsTail`, for an unrestricted member of the leader's lineage. It removes only a step that a real leader refuses.
+  No assertion changed, and `isInterrupted` is still called first.
+- An instrumented copy counted the exchanges of 2,000 seeds in each mode, all of which passed. The condition refused none of 23,361 without `--local`, and 154 of
+  23,139 with it. Those were exactly the deferred adoptions.
+- Nothing asserts that equality, or that a deferral ends. If a leader stopped merging marks, this simulation would mirror less instead of failing.
+- Below feature level 2, polls carry no marks, and only the list of unadopted clusters refuses them. This simulation does not model that.
