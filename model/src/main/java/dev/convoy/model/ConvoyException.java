@@ -64,6 +64,11 @@ public class ConvoyException extends RuntimeException {
     return hasCode(ErrorCode.INDEX_NOT_FOUND);
   }
 
+  /** Returns whether anything that the request names is missing. */
+  public boolean isNotFound() {
+    return status == 404;
+  }
+
   /** Returns whether the request itself is invalid, so that every node would refuse it. */
   public boolean isInvalidRequest() {
     return status == 400;

@@ -98,7 +98,10 @@ final class StructureParser {
     if (field != null && names.size() == 1) {
       parseFieldValue(field);
     } else if (field != null) {
-      throw ValueConverter.createError(field, "it has no property [" + names.get(1) + "]");
+      // Such a null maps nothing, so it can precede the field in a stored document.
+      if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+        throw ValueConverter.createError(field, "it has no property [" + names.get(1) + "]");
+      }
     } else if (object == null) {
       parseUnmapped(parent, names);
     } else if (!object.enabled()) {

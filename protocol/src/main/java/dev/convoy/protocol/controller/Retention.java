@@ -6,6 +6,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.protocol.failover.CatalogLeases;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -91,6 +92,10 @@ public final class Retention {
 
   static void removeExpiredIndex(Transaction transaction, IndexInfo index) {
     if (index.getStream().isEmpty()) {
+      // Version 0 is that of a local index, whose UUID never returns.
+      if (index.getOrigin().getVersion() != 0) {
+        UnfollowedCopies.renewLocalBranch(transaction, List.of(index));
+      }
       CatalogChanges.recordExpiry(transaction, index);
       index
           .getMergedUuidsList()

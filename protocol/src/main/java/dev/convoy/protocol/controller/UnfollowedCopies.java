@@ -39,8 +39,9 @@ final class UnfollowedCopies {
   }
 
   /**
-   * Call it when a user deletes a stream or index with the entries {@code deleted}. A follower can
-   * follow and unfollow those UUIDs again, and must not repeat the origins of the deleted copy.
+   * Call it when a user or a policy deletes a stream or index with the entries {@code deleted}. A
+   * follower can follow and unfollow those UUIDs again, and must not repeat the origins of the
+   * deleted copy.
    */
   static void renewLocalBranch(Transaction transaction, List<IndexInfo> deleted) {
     if (!Leadership.isLeader(transaction.getCluster())

@@ -206,7 +206,7 @@ public final class BootValidator {
   }
 
   /** Only the clean shutdown of the node's latest boot proves that a log is whole. */
-  private boolean mayVote(RecoveredCopy copy) {
+  boolean mayVote(RecoveredCopy copy) {
     return diskIsCurrent
         && disk.bootRecord().reliableLogEnds().getOrDefault(copy.getCopyId(), -1L) == copy.getEnd();
   }

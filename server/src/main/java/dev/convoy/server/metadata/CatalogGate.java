@@ -134,8 +134,7 @@ public record CatalogGate(
         .thenCompose(request.route().handler()::handle)
         .exceptionallyCompose(
             failure ->
-                Async.unwrapFailure(failure) instanceof ConvoyException error
-                        && error.getStatus() == 404
+                Async.unwrapFailure(failure) instanceof ConvoyException error && error.isNotFound()
                     ? runInConfirmedCatalog(request, executor)
                     : CompletableFuture.failedFuture(failure));
   }

@@ -1,0 +1,43 @@
+package dev.convoy.protocol.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BootValidatorTest {
+  private static final long COPY_ID = 7;
+
+  /** No boot is confirmed, as below feature level 3, so nothing else stops an old disk. */
+  @ParameterizedTest
+  @CsvSource({"true, 10, true", "false, 10, false", "true, 11, false"})
+  void copyVotesOnlyWithTheLogEndOfTheLatestCleanShutdown(
+      boolean isDiskCurrent, long shutdownEnd, boolean mayVote) {
+    ClusterState state =
+        ClusterState.EMPTY.apply(
+            MetadataDelta.newBuilder()
+                .setVersion(1)
+                .addNodes(NodeInfo.newBuilder().setName("node").setSessionId(3))
+                .build());
+    var copy = new RecoveredCopy(new ShardId(1, 0), COPY_ID, 10, 0);
+    var disk =
+        new DiskContents(
+            new BootRecord("", "node", 1, Map.of(COPY_ID, shutdownEnd)),
+            List.of(copy),
+            Map.of(),
+            Set.of(),
+            false,
+            List.of(),
+            Set.of());
+
+    assertThat(new BootValidator(disk, state, "node", 3, isDiskCurrent).mayVote(copy))
+        .isEqualTo(mayVote);
+  }
+}
