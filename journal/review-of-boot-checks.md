@@ -18,7 +18,7 @@ A model tester that wrote none of these changes read each one. The fix of ratis-
 
 The original removed `diskIsCurrent` from `BootValidator.mayVote` alone. The replacement also disables the unknown loss of stale-1, so it detects only the removal of both rules.
 A search of 13 minutes on four threads, including its build, did not detect the original. The condition is still in the source. It is the only protection below feature level 3
-and for a shard with an upstream, and needs a test of its own.
+and for a shard with an upstream, and needs a test of its own. `BootValidatorTest` has since been added, and fails under the original mutation.
 
 ## Runs on real processes
 

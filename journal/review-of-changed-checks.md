@@ -112,3 +112,12 @@ must fail, and the unmutated code must pass the same five seeds. The test no lon
 It killed the leader once, and ended with a setup error unless the follower then had a document without its field. That happened three times in a row.
 It now pauses the leader until that holds, and then kills it. A model that did not write the change judged it as strict: the workload and the assertions are
 unchanged, and it showed the bug in both runs on 34bae31e, the commit before the fix.
+
+## Later reviews
+
+Model testers that wrote none of the changes reviewed the checks of the fixes for [restores](review-of-restore-checks.md), [boots](review-of-boot-checks.md) and
+[local data](review-of-local-data-checks.md), and these:
+
+- `WindowMemoryTest` (overload-1) is as strict or stricter. Its case with a reachable backup no longer reaches the limit that stops a follower's pulls.
+- `OversizedTailTest` (residual-38) only gained assertions.
+- The script of trace-5 also reads `error._freshness`, and still fails on 034bf420.
