@@ -21,14 +21,20 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
-/** A cluster state that only the test changes. Commands are recorded, and refused by default. */
+/**
+ * A cluster state that only the test changes. Commands are recorded, and by default all but a
+ * boot's confirmation are refused.
+ */
 public final class ScriptedMetadata implements MetadataService {
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final List<Command> commands = new CopyOnWriteArrayList<>();
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile long catalogStalenessNanos;
   private volatile Function<Command, CompletableFuture<CommandResult>> commandHandler =
-      _ -> CompletableFuture.failedFuture(ConvoyException.illegalArgument("refused"));
+      command ->
+          command.getReportShards().getConfirmedSessionId() != 0
+              ? CompletableFuture.completedFuture(CommandResult.getDefaultInstance())
+              : CompletableFuture.failedFuture(ConvoyException.illegalArgument("refused"));
   private volatile boolean hasCatalogLease = true;
   private final AtomicInteger synchronizationCount = new AtomicInteger();
 
