@@ -123,3 +123,4 @@ Model testers that wrote none of the changes reviewed the checks of the fixes fo
 - The script of trace-5 also reads `error._freshness`, and still fails on 034bf420.
 - The script of repair-3 is as strict about data. It accepts a refusal, after which the operator needs a second step, and `_repair` answers 200 meanwhile.
 - `BootValidatorTest` covers the condition that the widened mutation no longer isolates, but no election below feature level 3.
+- `ScriptedMetadata` accepts a boot's confirmation, and still refuses and records every other command.

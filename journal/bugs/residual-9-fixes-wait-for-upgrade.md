@@ -12,3 +12,4 @@ Status: suspected
   aliases in queries on `_index` ([clients-9](clients-9-index-field-ignores-alias.md)). An old Raft leader grants no catalog leases
   ([writes-1](writes-1-write-into-deleted-index.md)). It also ignores the new catalog fields, so recheck-1 and the other bugs that they fix stay possible
   until every controller of every cluster is upgraded.
+- **Seen once.** Beside regions of 034bf420, 193 of 2,934 reads still showed the deleted event of trace-8.
