@@ -20,7 +20,7 @@ def run_scenario(deployment):
     port = nodes[0].port
     if IS_CONTROL:
         upgrade_nodes(nodes[1:])
-        wait_until(lambda: get_feature_level(port) == 3, 60, "feature level 3")
+        wait_until(lambda: (get_feature_level(port) or 0) >= 3, 60, "feature level 3")
     call_api(port, "PUT", "/_ilm/policy/short", {"policy": {"phases": {"delete": {"min_age": "3s", "actions": {"delete": {}}}}}})
     call_api(port, "PUT", "/_index_template/logs", {"index_patterns": ["logs-*"], "template": {"settings": {"index.lifecycle.name": "short"}}})
     statuses = {index: send_request(port, "PUT", f"/{index}", {"settings": {key: None}}, timeout=70)[0] for index, key in NULL_KEYS_BY_INDEX.items()}

@@ -44,7 +44,7 @@ def run_steps(deployment):
     leader = next(node for node in group if is_writable(node.port))
     if IS_CONTROL:
         call_api(leader.port, "POST", "/_failover/accept_loss")
-    has_risen = wait_until(lambda: get_feature_level(leader.port) == 3, 20) is not None
+    has_risen = wait_until(lambda: (get_feature_level(leader.port) or 0) >= 3, 20) is not None
     return not has_risen, f"the leader reports {call_api(leader.port, 'GET', '/_cluster/upgrade')}"
 
 

@@ -38,7 +38,7 @@ def upgrade_node(cluster, name):
 
 
 def wait_for_level(port):
-    wait_until(lambda: send_request(port, "GET", "/_cluster/upgrade")[1].get("feature_level") == 3, 60, "feature level 3")
+    wait_until(lambda: send_request(port, "GET", "/_cluster/upgrade")[1].get("feature_level", 0) >= 3, 60, "feature level 3")
 
 
 def check_write(cluster):

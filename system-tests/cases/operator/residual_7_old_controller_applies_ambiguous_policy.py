@@ -25,7 +25,7 @@ def run_scenario(deployment):
     port = nodes[0].port
     if IS_CONTROL:
         upgrade_nodes(nodes[1:])
-        wait_until(lambda: get_feature_level(port) == 3, 60, "feature level 3")
+        wait_until(lambda: (get_feature_level(port) or 0) >= 3, 60, "feature level 3")
     policy_statuses = [send_request(port, "PUT", "/_ilm/policy/ambiguous", policy)[0]
                        for policy in (create_policy("1M", {}), create_policy("1d", False))]
     call_api(port, "PUT", "/_ilm/policy/short", create_policy("3s", {}))

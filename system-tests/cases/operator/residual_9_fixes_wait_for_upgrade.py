@@ -18,7 +18,7 @@ def run_scenario(deployment):
     port = nodes[0].port
     if IS_CONTROL:
         upgrade_nodes(nodes[1:])
-        wait_until(lambda: get_feature_level(port) == 3, 60, "feature level 3")
+        wait_until(lambda: (get_feature_level(port) or 0) >= 3, 60, "feature level 3")
     store_events(port, "orders", range(50))
     call_api(port, "POST", "/orders/_refresh")
     page, hit_count = call_api(port, "POST", "/orders/_search?scroll=1m", {"size": 10, "sort": "serial"}), 0

@@ -29,7 +29,7 @@ def run_steps(deployment):
         start_nodes([east])
     home.kill()
     call_api(east.port, "POST", "/_failover/promote")
-    wait_until(lambda: get_feature_level(east.port) == 3, 20)
+    wait_until(lambda: (get_feature_level(east.port) or 0) >= 3, 20)
     level = get_feature_level(east.port)
     start_nodes([home], LAST_RELEASE)
     is_following = wait_until(lambda: send_request(home.port, "GET", "/_failover")[1].get("leader") == "east", 30) is not None

@@ -12,10 +12,12 @@ public enum FeatureLevel {
   /** Unique epochs and incarnations, merges by origin, catalog tails and running time. */
   BRANCHES(2),
   /** The safety rules that a node of level 2 would misread or ignore. See docs/upgrade.md. */
-  SAFETY_RULES(3);
+  SAFETY_RULES(3),
+  /** The formats and rules that {@link Capability} names. Code tests those, not this level. */
+  CAPABILITIES(4);
 
   /** The highest level that this build supports. */
-  public static final FeatureLevel LATEST = SAFETY_RULES;
+  public static final FeatureLevel LATEST = CAPABILITIES;
 
   private final int number;
 

@@ -13,7 +13,8 @@ import java.nio.file.Path;
 /** A released commit, whose jars are built on first use. */
 public enum Release {
   FIRST("e5a97df", FeatureLevel.INITIAL),
-  LAST("034bf420", FeatureLevel.BRANCHES);
+  SECOND("034bf420", FeatureLevel.BRANCHES),
+  LAST("43a9ebe2", FeatureLevel.SAFETY_RULES);
 
   private static final int MISSING_COMMIT_STATUS = 3;
 

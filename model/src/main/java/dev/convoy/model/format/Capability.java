@@ -1,0 +1,22 @@
+package dev.convoy.model.format;
+
+import dev.convoy.model.proto.ClusterInfo;
+
+/**
+ * A format or rule that a node of an earlier release would misread or ignore. Test it once, where
+ * the format is encoded or the request is admitted. Readers accept it at every level.
+ */
+public enum Capability {
+  ;
+
+  private final FeatureLevel level;
+
+  Capability(FeatureLevel level) {
+    this.level = level;
+  }
+
+  /** Returns whether every node of every cluster connected to {@code cluster} supports this. */
+  public boolean isActive(ClusterInfo cluster) {
+    return level.isActive(cluster);
+  }
+}
