@@ -7,6 +7,8 @@ import dev.convoy.model.proto.ClusterInfo;
  * the format is encoded or the request is admitted. Readers accept it at every level.
  */
 public enum Capability {
+  /** Placements have a {@code created_version}, which their copies record in the log. */
+  PLACEMENT_VERSIONS(FeatureLevel.CAPABILITIES),
   ;
 
   private final FeatureLevel level;
