@@ -109,7 +109,7 @@ record GarbageCollector(StoreControl control, CommitRepository repository) {
     return orphans;
   }
 
-  private Set<ObjectKey> listKeys(ShardId shardId) throws IOException {
+  Set<ObjectKey> listKeys(ShardId shardId) throws IOException {
     return repository.listObjects(formatDirectory(shardId)).keySet();
   }
 

@@ -6,11 +6,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardIndex;
-import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CommitManifest;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
@@ -56,7 +56,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   private static final int MAX_UNFINISHED_COMMITS = 10_000;
 
-  private record ShardTerm(ShardId shardId, long term) {}
+  private record FirstAttempt(long term, long stateVersion) {}
 
   @FunctionalInterface
   private interface Transfer {
@@ -88,11 +88,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final CollectionQueue restoreScans = new CollectionQueue(System::nanoTime);
   private final Set<ShardId> storingShards = ConcurrentHashMap.newKeySet();
 
-  /** Lets a repeated import reuse the chunks of a failed one, until any commit is recorded. */
-  private final Cache<ShardTerm, Long> firstImportVersions =
-      Caffeine.newBuilder().maximumSize(MAX_UNFINISHED_COMMITS).build();
-
-  private final Cache<ShardId, Boolean> unfinishedUploads =
+  /** Lets a repeated upload or import reuse the chunks of failed ones, until a commit is stored. */
+  private final Cache<ShardId, FirstAttempt> firstAttempts =
       Caffeine.newBuilder().maximumSize(MAX_UNFINISHED_COMMITS).build();
 
   /** {@code stores} is keyed by cluster name and includes this cluster's store. */
@@ -119,7 +116,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             downloadSpace);
     collector = new GarbageCollector(control, localRepository);
     positionMarker = new PositionMarker(nodeName, control, localRepository.getStore());
-    recoveries = new RecoveryQueue(control);
+    recoveries = new RecoveryQueue(control, new DenialBackoff(System::nanoTime));
   }
 
   @Override
@@ -201,6 +198,11 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             });
   }
 
+  /** The shard's objects are about to be swept, so a new shard with its id must reuse none. */
+  void forgetAttempts(ShardId shardId) {
+    firstAttempts.invalidate(shardId);
+  }
+
   /** Runs the collections that failed transfers and deletions have made necessary. Blocks. */
   void runDueCollections() throws IOException, InterruptedException {
     collections.collectDueShards(this::collectLeftObjects);
@@ -225,19 +227,25 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   }
 
   private boolean collectLeftObjects(ShardId shardId) throws IOException, InterruptedException {
-    // A former primary may not know yet which commit has replaced its objects.
-    StoredCommit commit =
-        TransferPool.waitForResult(
-            control.submit(control.getLocalCluster(), shardId, GarbageRules.createReadBarrier()));
-    if (!commit.getManifestKey().isEmpty()) {
-      collectWithManifest(shardId);
+    Set<ObjectKey> keys = collector.listKeys(shardId);
+    long maxGeneration =
+        GarbageRules.getMaxGarbageGeneration(
+            StoreControl.getPlacement(control.getState(), shardId));
+    if (keys.stream().anyMatch(key -> key.generation() > maxGeneration)) {
+      // A former primary may not know yet which commit has replaced its objects.
+      TransferPool.waitForResult(
+          control.submit(control.getLocalCluster(), shardId, GarbageRules.createReadBarrier()));
+    }
+    ShardPlacement placement = control.getState().shards().get(shardId);
+    if (placement == null || keys.isEmpty()) {
       return true;
     }
-    ClusterState state = control.getState();
-    return !state.shards().containsKey(shardId)
-        || localRepository
-            .listObjects(ObjectKey.formatShardDirectory(state.cluster(), shardId))
-            .isEmpty();
+    if (placement.getCommit().getManifestKey().isEmpty()) {
+      return false;
+    }
+    verifyManifest(shardId, ObjectKey.parse(placement.getCommit().getManifestKey()));
+    collector.collectObjects(shardId, keys);
+    return true;
   }
 
   /** The collector deletes nothing without the manifest, so a damaged one must be replaced. */
@@ -289,28 +297,16 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       StoredCommit commit,
       HighWaterMarks requiredMarks) {
     Recovery recovery = new Recovery(shardId, remoteCluster);
-    var shardTerm = new ShardTerm(shardId, term);
-    long firstAttemptVersion =
-        firstImportVersions.get(shardTerm, _ -> control.getState().version());
     RecoveryQueue.Attempt attempt =
         pin -> {
           try (var _ = commitLocks.lock(shardId)) {
             StoredCommit remote = pinRemoteCommit(pin, commit);
             UploadPlan.checkImport(remote, requiredMarks);
-            StoredCommit imported =
-                copyRemoteCommit(
-                    getRepository(remoteCluster),
-                    remote,
-                    new CommitWriter(
-                        control,
-                        localRepository,
-                        shardId,
-                        term,
-                        firstAttemptVersion,
-                        /* isFirstAttempt= */ false),
-                    recovery);
-            firstImportVersions.invalidate(shardTerm);
-            return imported;
+            return copyRemoteCommit(
+                getRepository(remoteCluster),
+                remote,
+                startAttempt(shardId, term, /* isFirstAttempt= */ false),
+                recovery);
           }
         };
     return startOperation(
@@ -351,13 +347,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private StoredCommit uploadCommit(ShardId shardId, long term, ShardIndex index)
       throws IOException, InterruptedException {
     // The primary of the first term has had no predecessor and no restart.
-    boolean isFirstAttempt =
-        unfinishedUploads.asMap().put(shardId, true) == null
-            && term == 1
-            && firstImportVersions.getIfPresent(new ShardTerm(shardId, term)) == null;
-    CommitWriter writer =
-        new CommitWriter(
-            control, localRepository, shardId, term, control.getState().version(), isFirstAttempt);
+    boolean isFirstAttempt = term == 1 && firstAttempts.getIfPresent(shardId) == null;
+    CommitWriter writer = startAttempt(shardId, term, isFirstAttempt);
     try (CommitFiles files = index.acquireCommit()) {
       if (files == null) {
         throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no commit to upload");
@@ -368,13 +359,21 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
         positionMarker.advancePosition();
       }
       boolean collectsGarbage = !writer.getPlan().mustRetainObjects(summary);
-      StoredCommit commit =
-          storeCommit(
-              shardId, writer, collectsGarbage, () -> uploader.upload(shardId, files, writer));
-      firstImportVersions.invalidate(new ShardTerm(shardId, term));
-      unfinishedUploads.invalidate(shardId);
-      return commit;
+      return storeCommit(
+          shardId, writer, collectsGarbage, () -> uploader.upload(shardId, files, writer));
     }
+  }
+
+  /** Needs the commit lock. */
+  private CommitWriter startAttempt(ShardId shardId, long term, boolean isFirstAttempt)
+      throws IOException {
+    FirstAttempt first = firstAttempts.getIfPresent(shardId);
+    if (first == null || first.term != term) {
+      first = new FirstAttempt(term, control.getState().version());
+      firstAttempts.put(shardId, first);
+    }
+    return new CommitWriter(
+        control, localRepository, shardId, term, first.stateVersion, isFirstAttempt);
   }
 
   private StoredCommit copyRemoteCommit(
@@ -417,6 +416,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     storingShards.add(shardId);
     try {
       StoredCommit commit = transfer.storeCommit();
+      firstAttempts.invalidate(shardId);
       if (collectsGarbage) {
         collectReplacedObjects(shardId, writer);
       }

@@ -29,10 +29,12 @@ final class RecoveryQueue {
   }
 
   private final StoreControl control;
+  private final DenialBackoff denials;
   private final Queue<Recovery> running = new ConcurrentLinkedQueue<>();
   private final Queue<Recovery> completed = new ConcurrentLinkedQueue<>();
 
-  RecoveryQueue(StoreControl control) {
+  RecoveryQueue(StoreControl control, DenialBackoff denials) {
+    this.denials = denials;
     this.control = control;
   }
 
@@ -51,11 +53,17 @@ final class RecoveryQueue {
       for (int failureCount = 0; ; failureCount++) {
         try (var _ = permits.acquire(sizeBytes, getPriority(recovery.getShardId()))) {
           StoredCommit commit = attempt.run(pin);
+          denials.reset(recovery);
           recordCompletion(recovery);
           return commit;
         } catch (IOException | ConvoyException | CorruptDataException e) {
           if (e instanceof DamagedObjectException damage) {
-            pin.reportDamage(damage);
+            if (DamagedObjectException.isProvenCauseOf(damage)
+                || denials.tryReport(recovery, damage.getObjectName())) {
+              pin.reportDamage(damage);
+            } else {
+              pin.release();
+            }
           }
           recovery.recordFailure(e);
           if (failureCount + 1 == MAX_ATTEMPTS) {

@@ -97,6 +97,7 @@ final class StoreMaintenance implements MetadataService.Listener {
     if (delta.getRemovedShardsCount() > 0) {
       lastRemovalVersion = state.version();
       store.setSweepPending(true);
+      delta.getRemovedShardsList().forEach(key -> store.forgetAttempts(ShardId.fromKey(key)));
     }
     planner.takeInheritedShards().forEach(store::scheduleCollection);
     planner.takeRestoredShards().forEach(store::scheduleRestoreScan);

@@ -23,6 +23,7 @@ final class InMemoryObjectStore implements ObjectStore {
   final Queue<String> readKeys = new ConcurrentLinkedQueue<>();
   final AtomicInteger directoryListingCount = new AtomicInteger();
   final Set<String> undeletableKeys = ConcurrentHashMap.newKeySet();
+  final Set<String> archivedKeys = ConcurrentHashMap.newKeySet();
   volatile Hook beforePut = () -> {};
   volatile Hook beforeGet = () -> {};
   volatile Hook beforeDelete = () -> {};
@@ -38,14 +39,20 @@ final class InMemoryObjectStore implements ObjectStore {
   public byte[] getObject(String key, int maxBytes) throws IOException {
     beforeGet.run();
     readKeys.add(key);
-    return objects.get(key);
+    return archivedKeys.contains(key) ? null : objects.get(key);
   }
 
   @Override
   public Map<String, Long> listObjects(String prefix) {
     return objects.entrySet().stream()
         .filter(object -> object.getKey().startsWith(prefix))
-        .collect(Collectors.toMap(Map.Entry::getKey, object -> (long) object.getValue().length));
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey,
+                object ->
+                    archivedKeys.contains(object.getKey())
+                        ? ARCHIVED_SIZE
+                        : object.getValue().length));
   }
 
   @Override

@@ -129,6 +129,72 @@ class ObjectCommitStoreTest {
     assertThat(home.store.objects).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,3", "true,5"})
+  void retryOfAFirstUploadReusesChunksUnlessTheShardWasRemoved(
+      boolean wasRemoved, int expectedPutCount) throws Exception {
+    var putCount = new AtomicInteger();
+    home.store.beforePut =
+        () -> {
+          if (putCount.incrementAndGet() == 3) {
+            throw new IOException("SlowDown");
+          }
+        };
+    TestCommit commit = new TestCommit(1, List.of(createFile("a", 10), createFile("b", 10)));
+    assertThatThrownBy(() -> uploadCommit(primary, commit)).hasMessageContaining("SlowDown");
+    home.applyDelta(MetadataDelta.newBuilder());
+    if (wasRemoved) {
+      primary.forgetAttempts(SHARD);
+    }
+
+    uploadCommit(primary, commit);
+
+    assertThat(home.store.writtenKeys).hasSize(expectedPutCount);
+    backup.download(SHARD, target).get();
+    commit.assertCopiedTo(target);
+  }
+
+  @Test
+  void oneRepairReplacesEveryArchivedChunk() throws Exception {
+    TestCommit commit = new TestCommit(1, List.of(createFile("a", 10), createFile("b", 10)));
+    String manifestKey = uploadCommit(primary, commit).getManifestKey();
+    home.store.archivedKeys.addAll(home.store.objects.keySet());
+    home.store.archivedKeys.remove(manifestKey);
+    String reportedName = ObjectKey.parse(home.store.archivedKeys.iterator().next()).getName();
+    home.updatePlacement(shard -> shard.addDamagedObjects(reportedName));
+
+    uploadCommit(primary, commit);
+
+    assertThat(home.store.objects.keySet()).doesNotContainAnyElementsOf(home.store.archivedKeys);
+    backup.download(SHARD, target).get();
+    commit.assertCopiedTo(target);
+  }
+
+  @Test
+  void followerThatIsDeniedARepairedCommitRequestsNoFurtherRepair() throws Exception {
+    TestCommit commit = createCommit(1);
+    uploadCommit(primary, commit);
+    home.store.beforeGet =
+        () -> {
+          throw new AccessDeniedException("key");
+        };
+    var denied =
+        follower.importCommit(
+            SHARD, 1, "home", StoredCommit.getDefaultInstance(), HighWaterMarks.EMPTY);
+    waitUntil(() -> home.getPlacement().getDamagedObjectsCount() > 0);
+    String deniedName = home.getPlacement().getDamagedObjects(0);
+    ObjectKey manifestKey = ObjectKey.parse(home.getPlacement().getCommit().getManifestKey());
+    var repairedKey =
+        new ObjectKey(
+            manifestKey.directory(), manifestKey.generation() + 1, manifestKey.contentHash());
+    home.updatePlacement(
+        shard ->
+            shard.clearDamagedObjects().getCommitBuilder().setManifestKey(repairedKey.toString()));
+
+    assertThatThrownBy(denied::get).hasMessageContaining(repairedKey.getName());
+    assertThat(home.getPlacement().getDamagedObjectsList()).isSubsetOf(deniedName);
+  }
+
   @Test
   void uploadAfterARestoreCollectsObjectsOfForgottenVersions() throws Exception {
     uploadCommit(primary, new TestCommit(1, List.of(createFile("old", 10))));

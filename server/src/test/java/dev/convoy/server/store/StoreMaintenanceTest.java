@@ -117,12 +117,18 @@ class StoreMaintenanceTest {
     }
   }
 
-  @Test
-  void newPrimaryOfAFollowingShardReportsAndDeletesWhatItsPredecessorLeft() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newPrimaryReportsAndDeletesWhatItsPredecessorLeft(boolean isFollowing) throws Exception {
     commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
     String leftKey = putUnreferencedObject(SHARD);
     ShardPlacement.Builder placement = region.getPlacement().toBuilder();
-    placement.setPrimary("node").setTerm(2).getUpstreamBuilder().setCluster("east");
+    placement.setPrimary("node").setTerm(2);
+    if (isFollowing) {
+      placement.getUpstreamBuilder().setCluster("east");
+    } else {
+      activateSafetyRules();
+    }
     applyDelta(MetadataDelta.newBuilder().addShards(placement));
     assertThat(commitStore.isCollectionPending(SHARD)).isTrue();
 

@@ -8,17 +8,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A bucket of objects that each fit in memory. Every method blocks and is thread-safe. */
 public interface ObjectStore {
+  /** The listed size of an object that a bucket rule has archived, so that it cannot be read. */
+  long ARCHIVED_SIZE = -1;
+
   void putObject(String key, byte[] content) throws IOException;
 
   /**
-   * Returns at most the first {@code maxBytes} of the object, or null if it does not exist.
+   * Returns at most the first {@code maxBytes} of the object, or null if it does not exist or is
+   * archived.
    *
    * @throws java.nio.file.AccessDeniedException also for a missing object, if the caller may not
    *     list the bucket
    */
   byte @Nullable [] getObject(String key, int maxBytes) throws IOException;
 
-  /** Returns the size, by key, of every object whose key starts with {@code prefix}. */
+  /**
+   * Returns the size or {@link #ARCHIVED_SIZE}, by key, of every object whose key starts with
+   * {@code prefix}.
+   */
   Map<String, Long> listObjects(String prefix) throws IOException;
 
   /** Returns the distinct key prefixes that extend {@code prefix} through the next slash. */

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -36,8 +37,10 @@ import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.Delete;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * An S3 bucket, addressed path-style. It contacts only the given endpoint, through the proxy that
@@ -57,6 +60,16 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
 
   /** The socket timeout covers only reads; this also ends a stalled upload. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final String ARCHIVED_ERROR_CODE = "InvalidObjectState";
+
+  /** These can be specific to one object, which another upload then makes readable. */
+  private static final Set<String> DENIAL_ERROR_CODES =
+      Set.of(
+          "AccessDenied",
+          "KMS.DisabledException",
+          "KMS.KMSInvalidStateException",
+          "KMS.NotFoundException");
 
   private final S3TrafficCounter traffic = new S3TrafficCounter();
   private final S3Client client;
@@ -149,10 +162,13 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
       if (e instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
         return new byte[0];
       }
-      if (e instanceof S3Exception refusal
-          && refusal.awsErrorDetails() != null
-          && "AccessDenied".equals(refusal.awsErrorDetails().errorCode())) {
-        throw new AccessDeniedException(key, null, "bucket [" + bucket + "] denies access");
+      String errorCode = getErrorCode(e);
+      if (errorCode.equals(ARCHIVED_ERROR_CODE)) {
+        return null;
+      }
+      if (DENIAL_ERROR_CODES.contains(errorCode)) {
+        throw new AccessDeniedException(
+            key, null, "bucket [%s] denies access with %s".formatted(bucket, errorCode));
       }
       throw createFailure("read", key, e);
     }
@@ -165,7 +181,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
       client
           .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))
           .contents()
-          .forEach(object -> sizes.put(object.key(), object.size()));
+          .forEach(object -> sizes.put(object.key(), getReadableSize(object)));
       return sizes;
     } catch (SdkException | UncheckedIOException e) {
       throw createFailure("list", prefix, e);
@@ -249,6 +265,19 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
     } finally {
       partPermits.release();
     }
+  }
+
+  private static long getReadableSize(S3Object object) {
+    return object.storageClass() == ObjectStorageClass.GLACIER
+            || object.storageClass() == ObjectStorageClass.DEEP_ARCHIVE
+        ? ARCHIVED_SIZE
+        : object.size();
+  }
+
+  private static String getErrorCode(RuntimeException failure) {
+    return failure instanceof S3Exception refusal && refusal.awsErrorDetails() != null
+        ? Objects.requireNonNullElse(refusal.awsErrorDetails().errorCode(), "")
+        : "";
   }
 
   private static String formatRange(int start, int length) {

@@ -42,20 +42,31 @@ class S3ObjectStoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"AccessDenied,true", "InvalidAccessKeyId,false"})
-  void onlyAccessDeniedMayStandForAMissingObject(String errorCode, boolean expectsAccessDenied) {
-    server.createContext(
-        "/",
-        exchange -> {
-          byte[] body =
-              ("<Error><Code>" + errorCode + "</Code></Error>").getBytes(StandardCharsets.UTF_8);
-          exchange.sendResponseHeaders(403, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
+  @CsvSource({"AccessDenied,true", "KMS.DisabledException,true", "InvalidAccessKeyId,false"})
+  void onlyADenialMayStandForAMissingObject(String errorCode, boolean expectsAccessDenied) {
+    respondWith(403, "<Error><Code>" + errorCode + "</Code></Error>");
 
     assertThatThrownBy(() -> store.getObject("key", 100))
         .isExactlyInstanceOf(expectsAccessDenied ? AccessDeniedException.class : IOException.class);
+  }
+
+  @Test
+  void archivedObjectIsReadAsMissing() throws IOException {
+    respondWith(403, "<Error><Code>InvalidObjectState</Code></Error>");
+
+    assertThat(store.getObject("key", 100)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STANDARD,5", "GLACIER_IR,5", "GLACIER,-1", "DEEP_ARCHIVE,-1"})
+  void listingMarksArchivedObjects(String storageClass, long expectedSize) throws IOException {
+    respondWith(
+        200,
+        "<ListBucketResult><Contents><Key>key</Key><Size>5</Size><StorageClass>"
+            + storageClass
+            + "</StorageClass></Contents></ListBucketResult>");
+
+    assertThat(store.listObjects("")).hasSize(1).containsEntry("key", expectedSize);
   }
 
   @ParameterizedTest
@@ -139,6 +150,17 @@ class S3ObjectStoreTest {
     } finally {
       System.clearProperty(property);
     }
+  }
+
+  private void respondWith(int status, String xml) {
+    server.createContext(
+        "/",
+        exchange -> {
+          byte[] body = xml.getBytes(StandardCharsets.UTF_8);
+          exchange.sendResponseHeaders(status, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
   }
 
   private S3ObjectStore createStore(boolean readsInParts) {
