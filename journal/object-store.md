@@ -93,3 +93,15 @@ An idle shard uploaded after every event, with one listing, two puts and one del
 minute that is up to 72,000 billed requests an hour (computed), ten times as many as for busy streams. Such uploads are
 now 15 minutes apart. Skipping small uploads altogether was rejected, because the last events of a generation would never
 reach the store. The price is that a primary with a postponed upload stays active until it is due.
+
+## Retries that cannot succeed
+
+A review ran three faults against a mock store. All figures are from its one-node runs.
+
+| Fault | Before | Decision | Rejected |
+|---|---|---|---|
+| 503 `SlowDown` after three chunks of a first upload | Six copies of those chunks in 60 s, and no commit. Each attempt advanced the state version, below which an upload without a base reuses nothing | Uploads and imports share one record of the term's first attempt. It is dropped with the shard, because the sweeper then deletes those chunks | Reusing every listed chunk: a delayed sweep of a deleted shard of the same id could delete it. So a restart or a new primary still stores a first upload again, once |
+| 403 `InvalidObjectState` for archived objects | A follower had 0 of 2,000 documents after 60 s | The object counts as missing. A listing marks the archive classes, so that one repair replaces all such chunks | The error code alone: a repair would replace one chunk per report, 6,000 times for 50 GB. That remains for the archive tiers of Intelligent-Tiering, which a listing does not show. `RestoreObject` takes hours, and the primary has the files |
+| 403 `AccessDenied` for every read of a follower | 26 uploads of one idle shard in 45 s | `DenialBackoff` spaces the reports of objects that a repair has already replaced | Never reporting a denial: without `ListBucket`, a missing object is denied too. A check by the primary: it can read an object that only the follower cannot |
+
+The errors of a disabled or deleted KMS key count as denials, because another upload can use another key. No error code was tested against Amazon S3.
