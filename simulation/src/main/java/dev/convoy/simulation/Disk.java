@@ -1,6 +1,7 @@
 package dev.convoy.simulation;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.protocol.replication.BootRecord;
 import dev.convoy.protocol.replication.DiskContents;
 import dev.convoy.protocol.replication.LogReplay;
@@ -129,6 +130,7 @@ final class Disk {
   DiskContents readContents(LongPredicate loadsRecords) {
     return new DiskContents(
         bootRecord,
+        DiskPosition.getDefaultInstance(),
         replayCopies(loadsRecords).listCopies(),
         corruptCopyIds.stream()
             .collect(Collectors.toMap(copyId -> copyId, _ -> "checksum mismatch")),

@@ -91,6 +91,7 @@ final class NodeProcess implements ReplicationHost {
     BootValidator validator =
         validateDisk.apply(validateDisk.apply(_ -> false).listCurrentCopyIds()::contains);
     disk.retainCopies(validator.listCurrentCopies());
+    validator.listShardsWithObsoleteDamage().forEach(disk::deleteSetAside);
     validator
         .listShardsWithUnknownLoss()
         .forEach(shardId -> disk.recordLoss(shardId, LostLog.UNKNOWN));

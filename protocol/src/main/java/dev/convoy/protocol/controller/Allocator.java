@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.ShardPlacement;
@@ -45,6 +46,9 @@ final class Allocator {
           ShardPlacement.newBuilder()
               .setKey(new ShardId(index.getUuid(), number).toKey())
               .setTerm(1);
+      if (Capability.PLACEMENT_VERSIONS.isActive(transaction.getCluster())) {
+        shard.setCreatedVersion(transaction.getPendingVersion());
+      }
       ShardPlacement predecessor =
           previous == null
               ? null

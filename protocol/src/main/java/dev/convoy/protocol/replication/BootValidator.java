@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
  *   <li>It replays the records of {@link #listCurrentCopyIds} alone, and creates a new validator.
  *   <li>It moves the files and records of {@link #listOrphanedShards} aside, and deletes the files
  *       of every other copy that {@link #listCurrentCopies} omits.
- *   <li>It records {@link LostLog#UNKNOWN} for {@link #listShardsWithUnknownLoss}.
+ *   <li>It deletes what it has set aside for {@link #listShardsWithObsoleteDamage}, and records
+ *       {@link LostLog#UNKNOWN} for {@link #listShardsWithUnknownLoss}.
  *   <li>It writes {@link #getBootRecord}, after which a crash counts as unclean.
  *   <li>It commits {@link BootRecord#createConfirmation}, if there is one.
  *   <li>It calls {@link #restoreCopies}.
@@ -39,6 +40,9 @@ public final class BootValidator {
   private final BootRecord bootRecord;
   private final boolean diskIsCurrent;
   private final Map<ShardId, RecoveredCopy> scannedCopies = new TreeMap<>();
+
+  /** The shards whose newest copy on the disk belongs to another placement than the state's. */
+  private final Set<ShardId> replacedShards = new TreeSet<>();
 
   /**
    * Fails with an {@link IllegalStateException} if the disk belongs to another node or cluster.
@@ -58,6 +62,9 @@ public final class BootValidator {
         new BootRecord(Boots.getOriginalUuid(state.cluster()), nodeName, sessionId, Map.of());
     this.diskIsCurrent = diskIsCurrent;
     disk.scannedCopies().forEach(copy -> scannedCopies.put(copy.getShardId(), copy));
+    disk.copies().stream()
+        .filter(this::isOfOtherPlacement)
+        .forEach(copy -> replacedShards.add(copy.getShardId()));
     disk.bootRecord().checkSuccessor(bootRecord);
     bootRecord.checkRegistered(state);
   }
@@ -71,7 +78,7 @@ public final class BootValidator {
     return disk.copies().stream()
         .filter(
             copy ->
-                isPlacedHere(copy.getShardId())
+                isDiskCopyPlaced(copy.getShardId())
                     && !disk.excludedCopyIds().contains(copy.getCopyId()))
         .toList();
   }
@@ -84,10 +91,9 @@ public final class BootValidator {
   /**
    * Lists the shards that the disk holds and the state does not place here, without evidence that
    * the controllers removed them. They may only have forgotten the placement.
-   *
-   * @param recorded what the disk has recorded of the metadata that its copies depend on
    */
-  public Set<ShardId> listOrphanedShards(DiskPosition recorded) {
+  public Set<ShardId> listOrphanedShards() {
+    DiskPosition recorded = disk.position();
     MetadataPosition position = recorded.getPosition();
     // A disk of an earlier release records no position, so only an operator can report a rollback.
     boolean isFollowed =
@@ -103,8 +109,17 @@ public final class BootValidator {
         shardIds.add(copy.getShardId());
       }
     }
-    shardIds.removeIf(this::isPlacedHere);
+    shardIds.removeIf(this::isDiskCopyPlaced);
     return shardIds;
+  }
+
+  /** Lists the shards whose damaged copies hold the documents of a deleted index. */
+  public List<ShardId> listShardsWithObsoleteDamage() {
+    Set<ShardId> orphanedShards = listOrphanedShards();
+    return replacedShards.stream()
+        .filter(
+            shardId -> disk.damagedShards().contains(shardId) && !orphanedShards.contains(shardId))
+        .toList();
   }
 
   /** Lists the shards for which an earlier boot may have acknowledged what this disk never held. */
@@ -123,9 +138,12 @@ public final class BootValidator {
                       && !foundShards.contains(shardId)
                       && (!diskIsCurrent || placement.getTerm() > 1)
                       && Quorum.isVoter(placement, bootRecord.nodeName());
+              // An interrupted boot may have recorded that damage for the current placement.
+              boolean hasAmbiguousDamage =
+                  replacedShards.contains(shardId) && disk.damagedShards().contains(shardId);
               if (wasOnAnotherDisk
                   || isOutdatedVoter(shardId, placement)
-                  || (disk.isLogDamaged() && isPlacedHere(shardId))) {
+                  || ((disk.isLogDamaged() || hasAmbiguousDamage) && isPlacedHere(shardId))) {
                 shardIds.add(shardId);
               }
             });
@@ -153,7 +171,8 @@ public final class BootValidator {
         cause = "the files end at " + copy.getFlushedEnd() + ", before the write-ahead log starts";
       }
       if (cause == null) {
-        node.restoreCopy(copy, openCopy.apply(copy), mayVote(copy));
+        ShardPlacement placement = requireNonNull(state.shards().get(copy.getShardId()));
+        node.restoreCopy(copy, placement, openCopy.apply(copy), mayVote(copy));
       } else {
         node.restoreFailedCopy(
             new CopyFailure(copy.getShardId(), copy.getCopyId(), true, cause),
@@ -209,6 +228,24 @@ public final class BootValidator {
   boolean mayVote(RecoveredCopy copy) {
     return diskIsCurrent
         && disk.bootRecord().reliableLogEnds().getOrDefault(copy.getCopyId(), -1L) == copy.getEnd();
+  }
+
+  private boolean isOfOtherPlacement(RecoveredCopy copy) {
+    ShardPlacement placement = state.shards().get(copy.getShardId());
+    if (placement == null) {
+      return false;
+    }
+    if (copy.placementVersion != RecoveredCopy.UNKNOWN_PLACEMENT) {
+      return copy.placementVersion != placement.getCreatedVersion();
+    }
+    // The log has lost the copy's entries, but the position can show that it predates the
+    // placement.
+    return copy.getCopyId() <= disk.position().getLastCopyId()
+        && disk.position().getPosition().getVersion() < placement.getCreatedVersion();
+  }
+
+  private boolean isDiskCopyPlaced(ShardId shardId) {
+    return isPlacedHere(shardId) && !replacedShards.contains(shardId);
   }
 
   private boolean isPlacedHere(ShardId shardId) {

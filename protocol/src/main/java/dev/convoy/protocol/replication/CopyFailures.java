@@ -52,9 +52,7 @@ final class CopyFailures {
         flushedEnd,
         () -> {
           ShardCopy replacement = node.copies.get(failure.shardId());
-          if (replacement == null) {
-            node.damagedShards.deleteDamage(failure.shardId());
-          } else {
+          if (replacement != null) {
             node.runGuarded(() -> replacement.handleEvent(replacement::reconcileRole));
           }
         });

@@ -22,6 +22,9 @@ final class DamagedShards {
   /** Shards whose failed copy still has its only records in the shared log. */
   private final Set<ShardId> pendingShards = new HashSet<>();
 
+  /** The pending shards for which {@link #removeShard} has been called. */
+  private final Set<ShardId> deferredDeletions = new HashSet<>();
+
   private record Damage(LostLog lostLog, String cause, long salvagedTerm) {}
 
   DamagedShards(ReplicationHost host) {
@@ -58,6 +61,9 @@ final class DamagedShards {
         lostLog -> {
           pendingShards.remove(shardId);
           damageByShard.put(shardId, new Damage(lostLog, failure.cause(), 0));
+          if (deferredDeletions.remove(shardId)) {
+            deleteDamage(shardId);
+          }
           callback.run();
         });
   }
@@ -102,6 +108,14 @@ final class DamagedShards {
   void recordSalvage(ShardId shardId, long term) {
     damageByShard.computeIfPresent(
         shardId, (_, damage) -> new Damage(damage.lostLog, damage.cause, term));
+  }
+
+  /** As {@link #deleteDamage}, but also deletes a copy that is still being set aside. */
+  void removeShard(ShardId shardId) {
+    if (isSettingAside(shardId)) {
+      deferredDeletions.add(shardId);
+    }
+    deleteDamage(shardId);
   }
 
   /** Deletes what was set aside. Does nothing while that is in progress. */

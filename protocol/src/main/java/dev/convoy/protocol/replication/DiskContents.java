@@ -1,6 +1,7 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.DiskPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.Set;
 /**
  * What a node found on its disk at boot.
  *
+ * @param position what the disk has recorded of the metadata that its copies depend on
  * @param copies the result of {@link LogReplay#listCopies}
  * @param unreadableCopies by copy id, why the files could not be opened
  * @param excludedCopyIds copies that are listed although they have been set aside or deleted
@@ -17,6 +19,7 @@ import java.util.Set;
  */
 public record DiskContents(
     BootRecord bootRecord,
+    DiskPosition position,
     List<RecoveredCopy> copies,
     Map<Long, String> unreadableCopies,
     Set<Long> excludedCopyIds,

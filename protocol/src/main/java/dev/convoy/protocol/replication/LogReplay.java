@@ -77,13 +77,15 @@ public final class LogReplay {
             changeCopy(copy, () -> copy.replayAppend(batch, committedEnd));
           }
         }
-        case LogWriter.RESET -> {
+        case LogWriter.RESET, LogWriter.RESET_WITH_PLACEMENT -> {
+          long placementVersion = type == LogWriter.RESET ? 0 : input.readVarLong();
           ShardId shardId = input.readShardId();
           long end = input.readVarLong();
           TermHistory history = TermHistory.read(input);
           if (discoversCopies || copiesById.containsKey(copyId)) {
             RecoveredCopy copy =
                 copiesById.computeIfAbsent(copyId, _ -> new RecoveredCopy(shardId, copyId, 0, 0));
+            copy.placementVersion = placementVersion;
             changeCopy(copy, () -> copy.replayReset(end, history));
           }
         }

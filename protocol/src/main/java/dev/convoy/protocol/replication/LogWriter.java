@@ -14,6 +14,7 @@ final class LogWriter {
       new VersionRange("a frame of the write-ahead log", 1, FORMAT_VERSION);
   static final int APPEND = 0;
   static final int RESET = 1;
+  static final int RESET_WITH_PLACEMENT = 2;
 
   /** Summaries take less than 1% of the log. */
   private static final int LOG_BYTES_PER_SUMMARY_BYTE = 128;
@@ -46,8 +47,15 @@ final class LogWriter {
     syncsPosition = true;
   }
 
-  void writeReset(long copyId, ShardId shardId, long end, TermHistory history) {
-    startEntry(RESET, copyId);
+  /** Without a {@code placementVersion}, the entry is one that every release reads. */
+  void writeReset(
+      long copyId, long placementVersion, ShardId shardId, long end, TermHistory history) {
+    if (placementVersion == 0) {
+      startEntry(RESET, copyId);
+    } else {
+      startEntry(RESET_WITH_PLACEMENT, copyId);
+      frame.writeVarLong(placementVersion);
+    }
     frame.writeShardId(shardId);
     frame.writeVarLong(end);
     history.write(frame);

@@ -7,6 +7,8 @@ import java.util.Objects;
 
 /** A copy as a disk holds it: a flushed prefix, plus what {@link LogReplay} found after it. */
 public final class RecoveredCopy {
+  static final long UNKNOWN_PLACEMENT = -1;
+
   private final ShardId shardId;
   private final long copyId;
   private long flushedEnd;
@@ -22,6 +24,9 @@ public final class RecoveredCopy {
 
   TermHistory history = TermHistory.EMPTY;
   long committedEnd;
+
+  /** The {@code created_version} of the copy's placement, once a log entry has shown it. */
+  long placementVersion = UNKNOWN_PLACEMENT;
 
   /** False if the window must be written to the write-ahead log before it counts as durable. */
   boolean isLogged = true;

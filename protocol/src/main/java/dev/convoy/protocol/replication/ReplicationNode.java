@@ -51,8 +51,9 @@ public final class ReplicationNode {
     this.node = new NodeContext(nodeName, sessionId, settings, host);
   }
 
-  ShardCopy restoreCopy(RecoveredCopy recovered, CopyHost host, boolean mayVote) {
-    return new ShardCopy(node, recovered, host, !mayVote);
+  ShardCopy restoreCopy(
+      RecoveredCopy recovered, ShardPlacement placement, CopyHost host, boolean mayVote) {
+    return new ShardCopy(node, recovered, placement.getCreatedVersion(), host, !mayVote);
   }
 
   void restoreFailedCopy(CopyFailure failure, long flushedEnd) {
@@ -321,16 +322,16 @@ public final class ReplicationNode {
   private void updateShard(ShardId shardId, ClusterState previous, long previousStateFreshAtNanos) {
     ShardPlacement placement = node.state.shards().get(shardId);
     IndexInfo index = node.state.indices().get(shardId.indexUuid());
-    ShardCopy existing = node.copies.get(shardId);
     if (placement == null || index == null || !Quorum.holdsCopy(placement, node.nodeName)) {
-      if (existing != null) {
-        existing.handleEvent(existing::close);
-        node.releaseUnusedFeedList(shardId);
-        existing.host.delete();
-      }
       // A voter leaves the placement only after the remaining ones have committed without it.
-      node.damagedShards.deleteDamage(shardId);
+      deleteShard(shardId);
       return;
+    }
+    ShardCopy existing = node.copies.get(shardId);
+    if (existing != null && existing.log.placementVersion != placement.getCreatedVersion()) {
+      // This node has missed every state between the index's deletion and its return.
+      deleteShard(shardId);
+      existing = null;
     }
     ShardCopy copy =
         existing != null
@@ -345,6 +346,16 @@ public final class ReplicationNode {
     if (degradation != null) {
       onCopyFailed(degradation);
     }
+  }
+
+  private void deleteShard(ShardId shardId) {
+    ShardCopy copy = node.copies.get(shardId);
+    if (copy != null) {
+      copy.handleEvent(copy::close);
+      node.releaseUnusedFeedList(shardId);
+      copy.host.delete();
+    }
+    node.damagedShards.removeShard(shardId);
   }
 
   /** Returns whether the leader created {@code index} after {@code previous} was last fresh. */
@@ -371,11 +382,13 @@ public final class ReplicationNode {
     // No earlier boot can have acknowledged anything for a shard that this boot saw appear.
     boolean isFoundingVoter =
         previous.version() != 0
-            && !previous.shards().containsKey(shardId)
+            && (!previous.shards().containsKey(shardId)
+                || placement.getCreatedVersion() > previous.version())
             && Quorum.isVoter(placement, node.nodeName);
     CopyHost host = node.host.createCopy(shardId);
     ShardCopy copy =
-        restoreCopy(new RecoveredCopy(shardId, host.getCopyId(), 0, 0), host, isFoundingVoter);
+        restoreCopy(
+            new RecoveredCopy(shardId, host.getCopyId(), 0, 0), placement, host, isFoundingVoter);
     // Readers see the copy at once, so its first mark precedes the permission to read it.
     host.getStatus().recordFreshness(freshAtNanos, 0, 0);
     if (isFoundingVoter) {

@@ -44,12 +44,17 @@ final class ShardCopy {
   private long completeEpoch;
 
   /** Creates a copy and registers it with the node, in place of any closed one. */
-  ShardCopy(NodeContext node, RecoveredCopy recovered, CopyHost host, boolean abstaining) {
+  ShardCopy(
+      NodeContext node,
+      RecoveredCopy recovered,
+      long placementVersion,
+      CopyHost host,
+      boolean abstaining) {
     this.node = node;
     this.shardId = recovered.getShardId();
     this.host = host;
     this.status = host.getStatus();
-    this.log = new ShardLog(recovered, host, node.logWriter);
+    this.log = new ShardLog(recovered, placementVersion, host, node.logWriter);
     this.feeds = node.getFeeds(shardId);
     this.intake = new CopyIntake(node, this, abstaining);
     status.setKnownCommittedEnd(log.getCommittedEnd());
@@ -201,7 +206,7 @@ final class ShardCopy {
     CopyRole previousRole = role;
     Subscription leaseSubscription = rebuilt ? intake.detachLeaseSubscription() : null;
     close();
-    var successor = new ShardCopy(node, replacement, replacementHost, true);
+    var successor = new ShardCopy(node, replacement, log.placementVersion, replacementHost, true);
     successor.intake.adoptLeaseSubscription(leaseSubscription);
     successor.handleEvent(() -> successor.inheritStateFrom(this, previousRole, rebuilt));
   }

@@ -20,6 +20,9 @@ final class ShardLog {
 
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
 
+  /** The {@code created_version} of the placement that this log belongs to. */
+  final long placementVersion;
+
   private final ShardId shardId;
   private final CopyHost host;
   private final LogWriter writer;
@@ -33,7 +36,8 @@ final class ShardLog {
   // Counts ticks and not time, so that a pause of this process is no stall.
   private long ticksWithoutCommit;
 
-  ShardLog(RecoveredCopy recovered, CopyHost host, LogWriter writer) {
+  ShardLog(RecoveredCopy recovered, long placementVersion, CopyHost host, LogWriter writer) {
+    this.placementVersion = placementVersion;
     this.shardId = recovered.getShardId();
     this.host = host;
     this.writer = writer;
@@ -143,7 +147,7 @@ final class ShardLog {
    * must flush before earlier entries of the write-ahead log can be deleted.
    */
   long writeCheckpoint() {
-    writer.writeReset(host.getCopyId(), shardId, deliveredEnd, history);
+    writer.writeReset(host.getCopyId(), placementVersion, shardId, deliveredEnd, history);
     if (deliveredEnd < getEnd()) {
       RecordBatch rest = window.read(deliveredEnd, getEnd(), Integer.MAX_VALUE);
       writer.writeAppend(host.getCopyId(), rest, committedEnd);
@@ -153,7 +157,7 @@ final class ShardLog {
 
   /** Logs the end and the term history again, which changes nothing in a replay. */
   void writeEnd() {
-    writer.writeReset(host.getCopyId(), shardId, getEnd(), history);
+    writer.writeReset(host.getCopyId(), placementVersion, shardId, getEnd(), history);
   }
 
   /**

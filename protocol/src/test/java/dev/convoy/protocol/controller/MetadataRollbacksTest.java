@@ -175,6 +175,7 @@ class MetadataRollbacksTest {
     var disk =
         new DiskContents(
             BootRecord.NONE,
+            position,
             List.of(new RecoveredCopy(shardId, COPY_ID, 10, 0)),
             Map.of(),
             Set.of(),
@@ -182,6 +183,6 @@ class MetadataRollbacksTest {
             List.of(),
             Set.of());
     return new BootValidator(disk, getState(), NODE.getName(), session.getSessionId(), true)
-        .listOrphanedShards(position);
+        .listOrphanedShards();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import java.util.List;
@@ -30,6 +31,7 @@ class BootValidatorTest {
     var disk =
         new DiskContents(
             new BootRecord("", "node", 1, Map.of(COPY_ID, shutdownEnd)),
+            DiskPosition.getDefaultInstance(),
             List.of(copy),
             Map.of(),
             Set.of(),

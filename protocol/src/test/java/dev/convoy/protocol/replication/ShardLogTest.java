@@ -32,6 +32,7 @@ class ShardLogTest {
     var log =
         new ShardLog(
             recovered,
+            0,
             createProxy(CopyHost.class, recordApply),
             new LogWriter(createProxy(ReplicationHost.class, recordApply)));
 

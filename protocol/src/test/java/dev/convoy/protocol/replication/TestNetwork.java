@@ -81,7 +81,7 @@ final class TestNetwork {
     CopyStatus copyStatus = new CopyStatus();
 
     private ClusterState state = ClusterState.EMPTY;
-    private int lastFrameBytes;
+    private byte[] lastFrame = {};
     private long lastTicket;
 
     TestNode(String name) {
@@ -136,6 +136,27 @@ final class TestNetwork {
       applyDelta(delta);
     }
 
+    /** Applies the deletion of the index and its return with the same UUID as one change. */
+    void replacePlacements() {
+      long version = state.version() + 2;
+      var delta = MetadataDelta.newBuilder().setBaseVersion(state.version()).setVersion(version);
+      state
+          .shards()
+          .values()
+          .forEach(
+              shard ->
+                  delta.addShards(shard.toBuilder().setTerm(version).setCreatedVersion(version)));
+      applyDelta(delta);
+    }
+
+    /** Returns the copies that a boot would find in a checkpoint of the log. */
+    List<RecoveredCopy> replayCheckpoint() {
+      replication.writeCheckpoint();
+      var replay = new LogReplay(_ -> true);
+      replay.replay(lastFrame);
+      return replay.listCopies();
+    }
+
     private void applyDelta(MetadataDelta.Builder delta) {
       state = state.apply(delta.build());
       replication.onStateChanged(state, delta.build(), CopyStatus.NEVER);
@@ -152,7 +173,7 @@ final class TestNetwork {
     /** A checkpoint repeats the records that the node holds and has not committed. */
     int measureCheckpointBytes() {
       replication.writeCheckpoint();
-      return lastFrameBytes;
+      return lastFrame.length;
     }
 
     /** Each host has its own status, which matters for a {@link CopyHost}. */
@@ -210,7 +231,7 @@ final class TestNetwork {
         case "createCopy" -> createHost(CopyHost.class);
         case "apply" -> appliedCount += ((RecordBatch) arguments[0]).operationCount();
         case "writeLog" -> {
-          lastFrameBytes = ((byte[]) arguments[0]).length;
+          lastFrame = (byte[]) arguments[0];
           lastTicket = (long) arguments[1];
           yield null;
         }

@@ -122,7 +122,7 @@ final class DiskRecovery implements Closeable {
         .filter(copyId -> !currentCopies.containsKey(copyId))
         .forEach(excludedCopyIds::add);
     Set<Long> setAsideCopyIds = damage.listCopyIds();
-    Set<ShardId> orphanedShards = validator.listOrphanedShards(identity.position());
+    Set<ShardId> orphanedShards = validator.listOrphanedShards();
     for (DataDirectory.CopyLocation location :
         DataDirectory.listCopies(directory.getShardsDirectory())) {
       if (!currentCopies.containsKey(location.copyId())) {
@@ -144,6 +144,9 @@ final class DiskRecovery implements Closeable {
   /** Records what the disk has lost, and then starts the log. A failed call may be repeated. */
   WriteAheadLog startLog(BootValidator validator, WriteAheadLog.Listener listener)
       throws IOException {
+    for (ShardId shardId : validator.listShardsWithObsoleteDamage()) {
+      damage.deleteShard(shardId);
+    }
     damage.recordUnknownLoss(validator.listShardsWithUnknownLoss());
     lostLogs = damage.readLostLogs();
     damage.markLogProcessed();
@@ -289,6 +292,7 @@ final class DiskRecovery implements Closeable {
     shardsByCopyId.putAll(replay.getShardsByCopyId());
     return new DiskContents(
         bootRecord,
+        identity.position(),
         replay.listCopies(),
         unreadableCopies,
         excludedCopyIds,
