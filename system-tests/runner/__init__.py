@@ -1,0 +1,1 @@
+"""The test runner behind bin/test and bin/test-cases. See docs/testing.md."""
