@@ -4,6 +4,7 @@ import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.model.Branch;
 import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.TimeRangeSet;
 import java.io.Closeable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * no thread, timer or open Lucene writer.
  */
 public interface ShardIndex extends ShardContents, Closeable {
+  /** Returns the id that the files and generated ids carry. It differs for a restored shard. */
+  ShardId getSourceId();
+
   /** Returns the sequence number after the last applied operation. */
   long getAppliedEnd();
 

@@ -2,6 +2,7 @@ package dev.convoy.model;
 
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
@@ -30,12 +31,14 @@ public record ClusterState(
     PSortedMap<ShardId, ShardPlacement> shards,
     PSortedMap<String, Resource> resources,
     PSortedMap<String, CatalogChange> changes,
+    PSortedMap<Long, DetachedIndex> detachedIndices,
     CatalogSize catalogSize) {
 
   public static final ClusterState EMPTY =
       new ClusterState(
           0,
           ClusterInfo.getDefaultInstance(),
+          TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
@@ -100,6 +103,11 @@ public record ClusterState(
         newResources,
         update(
             changes, delta.getRemovedChangesList(), delta.getChangesList(), CatalogChange::getKey),
+        update(
+            detachedIndices,
+            delta.getRemovedDetachedIndicesList(),
+            delta.getDetachedIndicesList(),
+            detached -> detached.getIndex().getUuid()),
         size);
   }
 
@@ -114,6 +122,7 @@ public record ClusterState(
         .addAllShards(shards.values())
         .addAllResources(resources.values())
         .addAllChanges(changes.values())
+        .addAllDetachedIndices(detachedIndices.values())
         .build();
   }
 
@@ -187,6 +196,17 @@ public record ClusterState(
   /** Returns whether {@code index} is listed only so that its copies keep their tail. */
   public static boolean isDeleted(IndexInfo index) {
     return index.hasRetainedDeletion();
+  }
+
+  /** Returns the UUID that the files and generated ids of {@code index} carry. */
+  public static long getSourceUuid(IndexInfo index) {
+    return index.getSourceUuid() == 0 ? index.getUuid() : index.getSourceUuid();
+  }
+
+  /** Returns the id that the files of {@code shardId} carry, or {@code shardId} if it is absent. */
+  public ShardId getSourceId(ShardId shardId) {
+    IndexInfo index = indices.get(shardId.indexUuid());
+    return index == null ? shardId : new ShardId(getSourceUuid(index), shardId.shard());
   }
 
   /** Returns the name that clients and privileges use: the stream of a backing index. */

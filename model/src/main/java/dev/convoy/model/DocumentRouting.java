@@ -24,7 +24,9 @@ public final class DocumentRouting {
   /** Returns whether every id has the same shard number in both indices. */
   public static boolean haveSameRouting(IndexInfo first, IndexInfo second) {
     return first.getShardCount() == second.getShardCount()
-        && (first.getShardCount() == 1 || ((first.getUuid() ^ second.getUuid()) & TAG_MASK) == 0);
+        && (first.getShardCount() == 1
+            || ((ClusterState.getSourceUuid(first) ^ ClusterState.getSourceUuid(second)) & TAG_MASK)
+                == 0);
   }
 
   /** Returns the shard that a generated id names, or else the one that the id hashes to. */
@@ -33,11 +35,12 @@ public final class DocumentRouting {
     if (shardCount == 1) {
       return new ShardId(index.getUuid(), 0);
     }
-    GeneratedId generated = GeneratedId.parseWithPrefix(id, index.getUuid(), TAG_BITS);
+    long sourceUuid = ClusterState.getSourceUuid(index);
+    GeneratedId generated = GeneratedId.parseWithPrefix(id, sourceUuid, TAG_BITS);
     // UUIDs of the initial feature level are wholly random, so their tags match only by chance.
     if (generated != null
         && generated.shardId().shard() < shardCount
-        && (generated.shardId().indexUuid() == index.getUuid()
+        && (generated.shardId().indexUuid() == sourceUuid
             || generated.term() >= Branch.MIN_INCARNATION)) {
       return new ShardId(index.getUuid(), generated.shardId().shard());
     }

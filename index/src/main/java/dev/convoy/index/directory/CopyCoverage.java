@@ -23,6 +23,9 @@ public final class CopyCoverage {
   private final Map<ShardId, Copy> copies = new ConcurrentHashMap<>();
   private final Set<ShardId> uncoveredShards = ConcurrentHashMap.newKeySet();
 
+  /** The restored shards that have a copy here, by the id that their generated ids carry. */
+  private final Map<ShardId, Set<ShardId>> restoredShardsBySource = new ConcurrentHashMap<>();
+
   /** The summaries that were found on disk, until their copies are added. */
   private final Map<ShardId, ShardSummary> unclaimedSummaries = new HashMap<>();
 
@@ -101,7 +104,18 @@ public final class CopyCoverage {
     return new Copy(shardId, copyId, index);
   }
 
+  /** Returns the shards whose generated ids may carry {@code sourceId}. */
+  Stream<ShardId> streamShardsOfSource(ShardId sourceId) {
+    return Stream.concat(
+        Stream.of(sourceId), restoredShardsBySource.getOrDefault(sourceId, Set.of()).stream());
+  }
+
   private synchronized void addCopy(Copy copy) {
+    if (!copy.index.getSourceId().equals(copy.shardId)) {
+      restoredShardsBySource
+          .computeIfAbsent(copy.index.getSourceId(), _ -> ConcurrentHashMap.newKeySet())
+          .add(copy.shardId);
+    }
     uncoveredShards.add(copy.shardId);
     copies.put(copy.shardId, copy);
     ShardSummary stored = unclaimedSummaries.remove(copy.shardId);
@@ -112,6 +126,9 @@ public final class CopyCoverage {
 
   private synchronized void removeCopy(Copy copy) {
     if (copies.remove(copy.shardId, copy)) {
+      restoredShardsBySource.computeIfPresent(
+          copy.index.getSourceId(),
+          (_, shardIds) -> shardIds.remove(copy.shardId) && shardIds.isEmpty() ? null : shardIds);
       uncoveredShards.remove(copy.shardId);
     }
   }

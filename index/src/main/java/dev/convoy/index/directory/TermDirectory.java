@@ -154,6 +154,7 @@ public final class TermDirectory implements Closeable {
             ? values.stream()
                 .flatMap(id -> Stream.ofNullable(GeneratedId.parseOfAnyIndex(id)))
                 .map(GeneratedId::shardId)
+                .flatMap(coverage::streamShardsOfSource)
                 .collect(Collectors.toSet())
             : Set.of();
     while (true) {

@@ -33,7 +33,7 @@ record ShardCapture(
   record TailView(Tail tail, History history, RecordDecoder decoder) {}
 
   /** Brings the tails' columns up to date. See {@link ViewCache} for the locking. */
-  ShardView createView(ShardId shardId, TailIndexer.Scope scope) {
+  ShardView createView(ShardId shardId, ShardId sourceId, TailIndexer.Scope scope) {
     var leaves = new ArrayList<ShardView.Leaf>(segments.size() + tails.size());
     for (Segment segment : segments) {
       leaves.add(new ShardView.Leaf(segment.getHistory(), segment, segment.getPurgedCount()));
@@ -47,6 +47,7 @@ record ShardCapture(
     }
     return new ShardView(
         shardId,
+        sourceId,
         leaves,
         this,
         leaves.isEmpty() ? prefix.getEnd() : leaves.getLast().history().end());

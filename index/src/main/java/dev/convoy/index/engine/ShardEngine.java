@@ -51,6 +51,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private static final int SMALL_OPERATION_BYTES = 48;
 
   private final ShardId shardId;
+  private final ShardId sourceId;
   private final ShardDirectory directory;
   private final EngineResources resources;
   private final SegmentRewriter rewriter;
@@ -100,15 +101,17 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   private record RetainedHistory(History history, @Nullable Segment segment) {}
 
-  private ShardEngine(ShardId shardId, ShardDirectory directory, EngineResources resources) {
+  private ShardEngine(
+      ShardId shardId, ShardId sourceId, ShardDirectory directory, EngineResources resources) {
     this.shardId = shardId;
+    this.sourceId = sourceId;
     this.directory = directory;
     this.resources = resources;
     this.dictionaries = new DictionaryAccount(resources.dictionaries);
-    this.searchViews = new ViewCache(shardId, TailIndexer.Scope.ALL_FIELDS);
-    this.lookupViews = new ViewCache(shardId, TailIndexer.Scope.IDS);
+    this.searchViews = new ViewCache(shardId, sourceId, TailIndexer.Scope.ALL_FIELDS);
+    this.lookupViews = new ViewCache(shardId, sourceId, TailIndexer.Scope.IDS);
     this.appliedEnd = directory.getEnd();
-    this.rewriter = new SegmentRewriter(this, shardId, directory, resources);
+    this.rewriter = new SegmentRewriter(this, sourceId, directory, resources);
   }
 
   /** Opens an engine outside a node. It shares no limit with another engine. */
@@ -119,13 +122,25 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   /** Opens the last commit by listing {@code directory}, which the first flush creates. */
   public static ShardEngine open(Path directory, ShardId shardId, EngineResources resources)
       throws IOException {
-    return new ShardEngine(shardId, ShardDirectory.open(directory), resources);
+    return open(directory, shardId, shardId, resources);
+  }
+
+  /** Opens a shard whose files and generated ids carry {@code sourceId}. */
+  public static ShardEngine open(
+      Path directory, ShardId shardId, ShardId sourceId, EngineResources resources)
+      throws IOException {
+    return new ShardEngine(shardId, sourceId, ShardDirectory.open(directory), resources);
   }
 
   /** Like {@link #open}, without file system access. {@code directory} must not exist. */
   public static ShardEngine createEmpty(
-      Path directory, ShardId shardId, EngineResources resources) {
-    return new ShardEngine(shardId, ShardDirectory.createEmpty(directory), resources);
+      Path directory, ShardId shardId, ShardId sourceId, EngineResources resources) {
+    return new ShardEngine(shardId, sourceId, ShardDirectory.createEmpty(directory), resources);
+  }
+
+  @Override
+  public ShardId getSourceId() {
+    return sourceId;
   }
 
   @Override
@@ -152,7 +167,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   public ShardWriter openWriter(long epoch, long term) {
     try {
       return new PrimaryWriter(
-          shardId, epoch, term, readShard(this::addWriter), this, resources.writeLimits);
+          sourceId, epoch, term, readShard(this::addWriter), this, resources.writeLimits);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -497,7 +512,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     checkNoApplyFailure();
     isRecentlyUsed = true;
     if (loadedShard == null) {
-      loadedShard = LoadedShard.load(directory, shardId, decoder, dictionaries, resources);
+      loadedShard = LoadedShard.load(directory, sourceId, decoder, dictionaries, resources);
       idleSummary = null;
       resources.loadedShards.registerEngine(this, loadedShard);
     }

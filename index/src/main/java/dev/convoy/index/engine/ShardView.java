@@ -45,6 +45,7 @@ final class ShardView {
 
   final RecordReader records;
   private final ShardId shardId;
+  private final ShardId sourceId;
   private final List<Leaf> leaves;
   private final ShardCapture capture;
   private final SeqNoSet deletions;
@@ -78,13 +79,14 @@ final class ShardView {
   }
 
   /** {@code leaves} follow the compacted prefix, in sequence number order. */
-  ShardView(ShardId shardId, List<Leaf> leaves, ShardCapture capture, long end) {
+  ShardView(ShardId shardId, ShardId sourceId, List<Leaf> leaves, ShardCapture capture, long end) {
     this.shardId = shardId;
+    this.sourceId = sourceId;
     this.leaves = leaves;
     this.capture = capture;
     this.deletions = capture.deletions();
     this.end = end;
-    this.records = new RecordReader(shardId, capture, leaves, end);
+    this.records = new RecordReader(sourceId, capture, leaves, end);
     long heapBytes =
         LEAF_READER_BYTES * (leaves.size() + 1L) + capture.prefix().estimateHeapBytes();
     for (Segment segment : capture.segments()) {
@@ -132,7 +134,7 @@ final class ShardView {
       newLeaves.set(tailIndex, new Leaf(segment.getHistory(), segment, 0, Set.copyOf(laterFields)));
       ShardCapture newCapture = capture.replaceOldestTail(segment);
       newCapture.retainFiles();
-      return new ShardView(shardId, newLeaves, newCapture, end);
+      return new ShardView(shardId, sourceId, newLeaves, newCapture, end);
     } finally {
       segment.release();
     }
@@ -231,7 +233,7 @@ final class ShardView {
             record,
             operation -> {
               if (operation.hasDocumentId() && !deletions.contains(operation.seqNo())) {
-                ids.put(operation.seqNo(), operation.resolveId(shardId, branch));
+                ids.put(operation.seqNo(), operation.resolveId(sourceId, branch));
               }
             });
       }

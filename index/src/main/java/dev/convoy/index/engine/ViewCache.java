@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ViewCache {
   private final ShardId shardId;
+  private final ShardId sourceId;
   private final TailIndexer.Scope scope;
   private final Object replacementLock = new Object();
   private volatile @Nullable ShardView view;
@@ -26,8 +27,9 @@ final class ViewCache {
   /** Holds one reference to each segment of {@code state}. */
   record Capture(ShardCapture state, long appliedCost, long version) {}
 
-  ViewCache(ShardId shardId, TailIndexer.Scope scope) {
+  ViewCache(ShardId shardId, ShardId sourceId, TailIndexer.Scope scope) {
     this.shardId = shardId;
+    this.sourceId = sourceId;
     this.scope = scope;
   }
 
@@ -66,7 +68,7 @@ final class ViewCache {
   ShardSnapshot createSnapshot(Capture capture) {
     ShardView created;
     try {
-      created = capture.state.createView(shardId, scope);
+      created = capture.state.createView(shardId, sourceId, scope);
     } catch (RuntimeException failure) {
       capture.state.releaseFiles();
       throw failure;

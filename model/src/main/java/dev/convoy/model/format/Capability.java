@@ -9,6 +9,9 @@ import dev.convoy.model.proto.ClusterInfo;
 public enum Capability {
   /** Placements have a {@code created_version}, which their copies record in the log. */
   PLACEMENT_VERSIONS(FeatureLevel.CAPABILITIES),
+
+  /** Detached indices in the cluster state, and restored indices with a {@code source_uuid}. */
+  RESTORES(FeatureLevel.CAPABILITIES),
   ;
 
   private final FeatureLevel level;

@@ -19,6 +19,7 @@ public final class ChangedKeys {
   private final Set<ShardId> shards = new LinkedHashSet<>();
   private final Set<Resource> resources = new LinkedHashSet<>();
   private final Set<String> changes = new LinkedHashSet<>();
+  private final Set<Long> detachedIndices = new LinkedHashSet<>();
   private final boolean includesUnchanged;
 
   /**
@@ -58,6 +59,10 @@ public final class ChangedKeys {
     delta.getResourcesList().forEach(resource -> resources.add(Resources.toKey(resource)));
     changes.addAll(delta.getRemovedChangesList());
     delta.getChangesList().forEach(change -> changes.add(change.getKey()));
+    detachedIndices.addAll(delta.getRemovedDetachedIndicesList());
+    delta
+        .getDetachedIndicesList()
+        .forEach(detached -> detachedIndices.add(detached.getIndex().getUuid()));
   }
 
   private MetadataDelta compareStates(ClusterState base, ClusterState target) {
@@ -98,6 +103,12 @@ public final class ChangedKeys {
         target.changes()::get,
         delta::addChanges,
         delta::addRemovedChanges);
+    compareValues(
+        detachedIndices,
+        base.detachedIndices()::get,
+        target.detachedIndices()::get,
+        delta::addDetachedIndices,
+        delta::addRemovedDetachedIndices);
     return delta.build();
   }
 

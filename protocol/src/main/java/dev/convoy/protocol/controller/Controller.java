@@ -204,7 +204,8 @@ public final class Controller {
           MetadataRollbacks.recordOrphans(transaction, command.getRecordOrphanedIndices());
       case ACCEPT_METADATA_ROLLBACK -> MetadataRollbacks.acceptRollback(transaction);
       case ACCEPT_LOSS -> TailSources.acceptLoss(transaction);
-      case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");
+      case SNAPSHOT, KIND_NOT_SET ->
+          throw ConvoyException.illegalArgument("the command has no known kind");
     }
     if (catalogBudget.isExceeded(command, getState())) {
       RetainedDeletions.releaseAll(transaction);

@@ -214,8 +214,9 @@ final class DuplicateRemoval {
       throws IOException {
     try (RecordSnapshot snapshot = contents.acquireRecords()) {
       IdPage page = snapshot.listIds(fromSeqNo, TailExport.DECODED_PAGE_BYTES);
+      long sourceUuid = host.getState().getSourceId(task.shardId()).indexUuid();
       page.idsBySeqNo().values().stream()
-          .filter(id -> GeneratedId.parse(id, task.shardId().indexUuid()) == null)
+          .filter(id -> GeneratedId.parse(id, sourceUuid) == null)
           .map(snapshot::findRecord)
           .filter(record -> record.origins().event().isPresent())
           .map(

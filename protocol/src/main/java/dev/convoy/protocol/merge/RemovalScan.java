@@ -70,9 +70,10 @@ final class RemovalScan {
           host.openPrimary(task.shardId(), task.term()).acquireRecords()) {
         IdPage page = snapshot.listIds(scannedEnd, TailExport.DECODED_PAGE_BYTES);
         scannedEnd = page.end();
+        long sourceUuid = host.getState().getSourceId(task.shardId()).indexUuid();
         removals =
             page.idsBySeqNo().values().stream()
-                .filter(id -> GeneratedId.parse(id, task.shardId().indexUuid()) == null)
+                .filter(id -> GeneratedId.parse(id, sourceUuid) == null)
                 .distinct()
                 .map(snapshot::findRecord)
                 .filter(record -> OrphanedRemovals.mayNeedSource(state, record))

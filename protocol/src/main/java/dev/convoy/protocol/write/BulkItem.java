@@ -24,7 +24,7 @@ public final class BulkItem {
   private @Nullable WriteResult result;
   private @Nullable String forwardedTo;
 
-  /** The shard that gave an item its result. */
+  /** The shard that gave an item its result. {@code shardId} is the one of its generated ids. */
   public record Destination(String indexName, ShardId shardId, int voterCount) {}
 
   /** {@code target} is an index or a stream. An invalid combination of options fails the item. */

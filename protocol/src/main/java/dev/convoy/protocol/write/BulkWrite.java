@@ -6,6 +6,7 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
@@ -315,7 +316,8 @@ public final class BulkWrite {
   }
 
   private static BulkItem.Destination createDestination(ShardBatch batch) {
-    return new BulkItem.Destination(batch.index.getName(), batch.shardId, batch.voterCount);
+    var sourceId = new ShardId(ClusterState.getSourceUuid(batch.index), batch.shardId.shard());
+    return new BulkItem.Destination(batch.index.getName(), sourceId, batch.voterCount);
   }
 
   /** Returns whether the generation neither holds the event nor ever will. */

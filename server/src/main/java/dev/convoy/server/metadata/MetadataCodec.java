@@ -17,6 +17,7 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import java.io.IOException;
@@ -98,13 +99,13 @@ final class MetadataCodec {
   private static Message replaceRepeatedMappings(Message message) {
     if (message instanceof MetadataDelta delta) {
       Map<String, Integer> references = new HashMap<>();
-      MetadataDelta.Builder replaced = delta.toBuilder().clearIndices();
+      MetadataDelta.Builder replaced = delta.toBuilder().clearIndices().clearDetachedIndices();
       for (IndexInfo index : delta.getIndicesList()) {
-        Integer reference = references.putIfAbsent(index.getMappingJson(), references.size() + 1);
-        replaced.addIndices(
-            reference == null
-                ? index
-                : index.toBuilder().clearMappingJson().setMappingReference(reference).build());
+        replaced.addIndices(replaceRepeatedMapping(index, references));
+      }
+      for (DetachedIndex detached : delta.getDetachedIndicesList()) {
+        replaced.addDetachedIndices(
+            detached.toBuilder().setIndex(replaceRepeatedMapping(detached.getIndex(), references)));
       }
       return replaced.build();
     }
@@ -118,6 +119,14 @@ final class MetadataCodec {
               }
             });
     return replaced.build();
+  }
+
+  private static IndexInfo replaceRepeatedMapping(
+      IndexInfo index, Map<String, Integer> references) {
+    Integer reference = references.putIfAbsent(index.getMappingJson(), references.size() + 1);
+    return reference == null
+        ? index
+        : index.toBuilder().clearMappingJson().setMappingReference(reference).build();
   }
 
   /** Reads indices one at a time, and leaves all other fields to the generated parser. */
@@ -134,7 +143,14 @@ final class MetadataCodec {
         builder.setField(field, delta.build());
         input.popLimit(outerLimit);
       } else if (hasType(field, IndexInfo.getDefaultInstance())) {
-        builder.addRepeatedField(field, readIndex(input, mappings));
+        IndexInfo.Builder index = IndexInfo.newBuilder();
+        input.readMessage(index, ExtensionRegistryLite.getEmptyRegistry());
+        builder.addRepeatedField(field, resolveMapping(index, mappings));
+      } else if (hasType(field, DetachedIndex.getDefaultInstance())) {
+        DetachedIndex.Builder detached = DetachedIndex.newBuilder();
+        input.readMessage(detached, ExtensionRegistryLite.getEmptyRegistry());
+        builder.addRepeatedField(
+            field, detached.setIndex(resolveMapping(detached.getIndexBuilder(), mappings)).build());
       } else {
         otherFields.mergeFieldFrom(tag, input);
       }
@@ -142,10 +158,8 @@ final class MetadataCodec {
     builder.mergeFrom(otherFields.build().toByteString());
   }
 
-  private static IndexInfo readIndex(CodedInputStream input, List<String> mappings)
+  private static IndexInfo resolveMapping(IndexInfo.Builder index, List<String> mappings)
       throws IOException {
-    IndexInfo.Builder index = IndexInfo.newBuilder();
-    input.readMessage(index, ExtensionRegistryLite.getEmptyRegistry());
     int reference = index.getMappingReference();
     if (reference == 0) {
       mappings.add(index.getMappingJson().intern());

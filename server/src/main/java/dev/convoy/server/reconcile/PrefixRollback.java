@@ -133,7 +133,7 @@ public record PrefixRollback(EngineResources resources, Transport transport) {
         }
       }
     }
-    return ShardEngine.open(directory, shardId, resources);
+    return ShardEngine.open(directory, shardId, source.getSourceId(), resources);
   }
 
   private static ShardIndex applyRecords(ShardIndex target, RecordBatch records)

@@ -46,7 +46,8 @@ final class CopyHostAdapter implements CopyHost {
             context,
             shardId,
             copyId,
-            ShardEngine.createEmpty(path, shardId, context.engineResources)));
+            ShardEngine.createEmpty(
+                path, shardId, context.getSourceId(shardId), context.engineResources)));
   }
 
   @Override

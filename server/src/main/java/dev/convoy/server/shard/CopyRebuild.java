@@ -163,7 +163,8 @@ final class CopyRebuild implements RebuildHost {
                       salvageDirectory,
                       source == null
                           ? List.of()
-                          : CommitVerifier.listIntactPrefix(source.path(), shardId)));
+                          : CommitVerifier.listIntactPrefix(
+                              source.path(), context.getSourceId(shardId))));
             }),
         callback);
   }
@@ -280,7 +281,8 @@ final class CopyRebuild implements RebuildHost {
   }
 
   private Path retainIntactPrefix(Path directory) throws IOException {
-    List<Path> intactFiles = CommitVerifier.listIntactPrefix(directory, shardId);
+    List<Path> intactFiles =
+        CommitVerifier.listIntactPrefix(directory, context.getSourceId(shardId));
     for (String name : FSDirectory.listAll(directory)) {
       if (!intactFiles.contains(directory.resolve(name))) {
         Files.delete(directory.resolve(name));
@@ -347,7 +349,8 @@ final class CopyRebuild implements RebuildHost {
 
   /** Returns whether the files in {@code setAsideFiles} prove that {@code index} has forked. */
   private boolean isOtherHistory(ShardIndex index, Path setAsideFiles) throws IOException {
-    HistorySlice own = IntactHistory.readSlice(setAsideFiles, shardId, index.getAppliedEnd(), 0);
+    HistorySlice own =
+        IntactHistory.readSlice(setAsideFiles, index.getSourceId(), index.getAppliedEnd(), 0);
     return own != null && own.digestBefore() != readEndDigest(index);
   }
 

@@ -73,7 +73,10 @@ final class RepairRecords {
         RecordBatch records =
             request.selectRecords(
                 IntactHistory.readSlice(
-                    directory, request.shardId(), request.fromSeqNo(), MAX_BYTES));
+                    directory,
+                    context.getSourceId(request.shardId()),
+                    request.fromSeqNo(),
+                    MAX_BYTES));
         if (records.operationCount() > 0) {
           return records;
         }

@@ -95,7 +95,12 @@ final class ShardContext {
   /** Opens the commit in {@code path}, which need not exist. Blocks. */
   ShardIndex openIndex(Path path, ShardId shardId) throws IOException {
     loop.checkOtherThread();
-    return ShardEngine.open(path, shardId, engineResources);
+    return ShardEngine.open(path, shardId, getSourceId(shardId), engineResources);
+  }
+
+  /** Returns the id that the files of {@code shardId} carry, once the node has a cluster state. */
+  ShardId getSourceId(ShardId shardId) {
+    return metadata.getState().getSourceId(shardId);
   }
 
   private @Nullable RecordDecoder findDecoder(ShardId shardId) {
