@@ -203,6 +203,7 @@ public final class CatalogSimulation {
             .filter(other -> !other.equals(cluster))
             .map(other -> other.getState().omitDeletedIndices())
             .toList();
+    RetentionChecker.checkNoDeletionStarts(before, after, others);
     checker.checkStep(before, after, others);
     before.streams().keySet().forEach(stream -> checker.checkLocalStream(before, after, stream));
   }

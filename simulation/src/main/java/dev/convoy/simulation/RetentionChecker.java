@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * identifies a request, and is never ordered.
  */
 final class RetentionChecker {
+  private static final String HOLD_PREFIX = "_held:";
+
   private final Map<Long, IndexRecord> recordsByUuid = new HashMap<>();
 
   /** By the retention in milliseconds, which identifies a version of a policy and its copies. */
@@ -126,6 +129,7 @@ final class RetentionChecker {
     } catch (ConvoyException refusal) {
       return false;
     }
+    checkHolds(command, before.omitDeletedIndices(), controller.getState().omitDeletedIndices());
     recordCommand(command, before, controller.getState());
     return true;
   }
@@ -188,7 +192,7 @@ final class RetentionChecker {
       }
     }
     for (IndexInfo index : listIndices(after)) {
-      if (namesPolicy(command, after, index)) {
+      if (namesPolicy(command, before, after, index)) {
         if (getRetentionMillis(after, index) == Long.MAX_VALUE) {
           getRecord(index).awaitedNames.add(getPolicyName(after, index));
         }
@@ -212,7 +216,7 @@ final class RetentionChecker {
       IndexRecord record = getRecord(index);
       long formerMillis = getRetentionMillis(before, index);
       long millis = getRetentionMillis(after, index);
-      if (namesPolicy(command, after, index) && record.heldMillis.contains(millis)) {
+      if (namesPolicy(command, before, after, index) && record.heldMillis.contains(millis)) {
         int count = Math.max(0, record.requestCountsByMillis.getOrDefault(millis, 1));
         record.requestCountsByMillis.put(millis, count + 1);
         record.replacementCountsByMillis.put(millis, record.replacements.size());
@@ -228,11 +232,51 @@ final class RetentionChecker {
     }
   }
 
-  private static boolean namesPolicy(Command command, ClusterState state, IndexInfo index) {
+  /** A user who puts a policy also names it for the indices that were held under it. */
+  private static boolean namesPolicy(
+      Command command, ClusterState before, ClusterState after, IndexInfo index) {
+    Resource put = command.getPutResource();
     return command
-        .getUpdateIndexSettings()
-        .getIndexUuidsList()
-        .contains(getVisibleIndex(state, index).getUuid());
+            .getUpdateIndexSettings()
+            .getIndexUuidsList()
+            .contains(getVisibleIndex(after, index).getUuid())
+        || (put.getKind() == Resource.Kind.LIFECYCLE_POLICY
+            && getPolicyName(before, index).equals(HOLD_PREFIX + put.getName())
+            && getPolicyName(after, index).equals(put.getName()));
+  }
+
+  /**
+   * Checks a step without users' commands. Whatever users have asked for elsewhere, it shortens the
+   * retention of no index that the cluster writes or adopts, and so releases no hold.
+   */
+  static void checkNoDeletionStarts(
+      ClusterState before, ClusterState after, List<ClusterState> others) {
+    for (IndexInfo index : listIndices(after)) {
+      if (!index.hasFollow()) {
+        findShortestSource(before, after, others, index)
+            .ifPresent(source -> checkRetained(source, after, index));
+      }
+    }
+  }
+
+  /** Checks that the put of a policy has released its holds, and no command any other hold. */
+  private static void checkHolds(Command command, ClusterState before, ClusterState after) {
+    Resource put = command.getPutResource();
+    for (IndexInfo index : listIndices(before)) {
+      String formerName = getPolicyName(before, index);
+      if (formerName.startsWith(HOLD_PREFIX) && !index.hasFollow() && after.indices().containsKey(index.getUuid())) {
+        boolean isReleased = !getPolicyName(after, index).equals(formerName);
+        boolean isRequested =
+            namesPolicy(command, before, after, index)
+                || (put.getKind() == Resource.Kind.LIFECYCLE_POLICY
+                    && formerName.equals(HOLD_PREFIX + put.getName()));
+        check(
+            isReleased == isRequested,
+            after,
+            index,
+            isReleased ? "releases its hold without a request" : "keeps its hold after a request");
+      }
+    }
   }
 
   /**
@@ -245,10 +289,7 @@ final class RetentionChecker {
     recordDisplacedPolicies(before, after);
     for (IndexInfo index : listIndices(after)) {
       if (!index.hasFollow() && recordsByUuid.containsKey(index.getUuid())) {
-        ClusterState former =
-            listSources(before, after, others, index).stream()
-                .min(Comparator.comparingLong(state -> getRetentionMillis(state, index)))
-                .orElse(after);
+        ClusterState former = findShortestSource(before, after, others, index).orElse(after);
         long formerMillis = getRetentionMillis(former, index);
         long millis = getRetentionMillis(after, index);
         check(
@@ -282,6 +323,12 @@ final class RetentionChecker {
         displaced.addAll(displacedMillisByMillis.getOrDefault(formerMillis, Set.of()));
       }
     }
+  }
+
+  private static Optional<ClusterState> findShortestSource(
+      ClusterState before, ClusterState after, List<ClusterState> others, IndexInfo index) {
+    return listSources(before, after, others, index).stream()
+        .min(Comparator.comparingLong(state -> getRetentionMillis(state, index)));
   }
 
   /**

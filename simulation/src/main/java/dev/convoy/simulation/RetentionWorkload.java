@@ -14,8 +14,11 @@ import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Leadership;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -34,7 +37,10 @@ final class RetentionWorkload {
     }
   }
 
+  private record Step(String cluster, long version) {}
+
   private final World world;
+  private final Set<Step> stepsWithCommands = new HashSet<>();
   private final Map<RolloverKey, Long> rolloverNanos = new HashMap<>();
   private final Map<Long, Long> creationNanos = new HashMap<>();
   private final RetentionChecker checker = new RetentionChecker();
@@ -92,10 +98,7 @@ final class RetentionWorkload {
     }
     if (world.scenario.changesPolicies()
         && delta.getIndicesCount() + delta.getResourcesCount() > 0) {
-      checker.checkStep(
-          previous.omitDeletedIndices(),
-          previous.apply(delta).omitDeletedIndices(),
-          world.regions.stream().map(region -> region.getState().omitDeletedIndices()).toList());
+      checkStep(previous.omitDeletedIndices(), previous.apply(delta).omitDeletedIndices());
     }
     for (IndexInfo index : previous.listIndicesDeletedBy(delta)) {
       if (index.hasFollow()) {
@@ -114,6 +117,15 @@ final class RetentionWorkload {
     return Optional.ofNullable(world.findLeader().getState().streams().get(STREAM))
         .filter(stream -> stream.getIndexUuidsCount() > 1)
         .map(stream -> "retention leaves the generations " + stream.getIndexUuidsList());
+  }
+
+  private void checkStep(ClusterState before, ClusterState after) {
+    List<ClusterState> others =
+        world.regions.stream().map(region -> region.getState().omitDeletedIndices()).toList();
+    if (!stepsWithCommands.contains(new Step(after.cluster().getName(), after.version()))) {
+      RetentionChecker.checkNoDeletionStarts(before, after, others);
+    }
+    checker.checkStep(before, after, others);
   }
 
   private void checkAge(ClusterState state, IndexInfo index, long minAgeMillis) {
@@ -141,6 +153,8 @@ final class RetentionWorkload {
     }
     Command command = commands.sampleCommand(before);
     if (checker.tryCommand(process.controller, command, process.loop.getWallTimeMillis())) {
+      stepsWithCommands.add(
+          new Step(before.cluster().getName(), process.controller.getState().version()));
       world.countEvent("policy changes");
       world.scheduler.trace(process.loop.host, () -> "runs " + PolicyCommands.format(command));
     }

@@ -18,29 +18,38 @@ class RetentionMutationTest extends MutationTestCase {
         new Mutation(
             "a merged policy shortens the retention of the leader's data",
             "controller.ChangeMerger",
-            "MergedRetention.protectOwnIndices(transaction, before, source);",
+            "DisputedRetention.holdOwnIndices(transaction, before, source);",
             ""),
         new Mutation(
             "the leader's policies shorten the retention of adopted data",
             "controller.CatalogAdoption",
-            "MergedRetention.protectAdoptedIndices(transaction, before, source);",
+            "DisputedRetention.holdAdoptedIndices(transaction, before, source);",
             ""),
         new Mutation(
-            "a member's replaced request for a policy takes effect again",
-            "controller.ChangeMerger",
-            "if (CatalogChanges.getChange(state, change.getKey()).getExtendsRetention()",
+            "a member's request for a policy shortens a retention",
+            "controller.DisputedRetention",
+            "if (entry == null || !isCandidate.test(index)) {",
             """
-            if (CatalogMarks.covers(
-                state.cluster().getCatalog().getSeenVersionsMap(), change.getOrigin())) {
-              copySetting(change, key.getIndexUuid(), key.item());
-              transaction.putChange(change);
-            } else if (CatalogChanges.getChange(state, change.getKey()).getExtendsRetention()
+            if (entry == null
+                || !isCandidate.test(index)
+                || uuidsWithUnseenPolicyName.contains(index.getUuid())) {
             """),
         new Mutation(
             "an index that names a missing policy takes any policy of that name",
-            "controller.MergedRetention",
-            "policy == null ? !name.isEmpty() :",
-            "policy == null ? false :"),
+            "controller.DisputedRetention",
+            "holder.getRetentionMillis(index) > millis",
+            "(holder.getRetentionMillis(index) > millis"
+                + " && holder.getRetentionMillis(index) != Long.MAX_VALUE)"),
+        new Mutation(
+            "a generation of a replaced template is not held",
+            "controller.DisputedRetention",
+            "hasUnseenTemplate = true;",
+            ""),
+        new Mutation(
+            "the put of a policy releases no hold",
+            "controller.Resources",
+            "RetentionHolds.releaseIndices(transaction, resource.getName());",
+            ""),
         new Mutation(
             "a leader keeps writing under a replaced template",
             "controller.ChangeMerger",

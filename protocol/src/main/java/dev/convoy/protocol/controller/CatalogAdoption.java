@@ -83,7 +83,8 @@ public final class CatalogAdoption {
     transaction.runMerge(adoption::adoptIndices);
     // The settings and aliases of the adopted indices were skipped the first time.
     mergeChanges(transaction, source);
-    MergedRetention.protectAdoptedIndices(transaction, before, source);
+    DisputedRetention.holdAdoptedIndices(transaction, before, source);
+    MergedRetention.protectAdoptedTemplates(transaction, before, source);
     mergeMarks(transaction, source.cluster());
     MemberReports.onCatalogMerged(transaction, source.cluster());
     return true;

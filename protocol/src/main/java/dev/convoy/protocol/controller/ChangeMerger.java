@@ -6,21 +6,19 @@ import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges another cluster's {@link CatalogChanges} into the leader's catalog. For each key, the
- * value with the later origin wins, unless that breaks the rule of {@link RetentionGuard}. No
- * content of either catalog makes it fail.
+ * value with the later origin wins, and {@link DisputedRetention} keeps that from starting a
+ * deletion. No content of either catalog makes it fail.
  */
 final class ChangeMerger {
   private final Transaction transaction;
   private final ClusterState source;
   private final Map<String, Long> sourceMarks;
-  private final List<IndexInfo> indicesWithNewPolicy = new ArrayList<>();
 
   /** {@code source} holds the other cluster's changes and their values. */
   ChangeMerger(Transaction transaction, ClusterState source) {
@@ -45,12 +43,11 @@ final class ChangeMerger {
         ReplacedTombstones.retainTombstone(transaction, change);
       }
     }
-    indicesWithNewPolicy.forEach(
-        remote -> MergedRetention.protectNamedPolicy(transaction, source, remote));
     restoreComponents(before);
+    DisputedRetention.holdOwnIndices(transaction, before, source);
     DisplacedTemplates.recordTemplates(transaction, before, sourceMarks);
     if (!listRetentionResources(before).equals(listRetentionResources(transaction.getState()))) {
-      MergedRetention.protectOwnIndices(transaction, before, source);
+      MergedRetention.protectOwnTemplates(transaction, before, source);
       Streams.applyMergedTemplates(transaction, before);
     }
   }
@@ -156,9 +153,6 @@ final class ChangeMerger {
     }
     String value = remote.getSettingsMap().get(setting);
     LocalSettings.putCatalogSetting(transaction, local, setting, value);
-    if (setting.equals(IndexSettings.LIFECYCLE_NAME) && ClusterState.isVisible(remote)) {
-      indicesWithNewPolicy.add(remote);
-    }
     if (!ClusterState.isVisible(local) && ClusterState.isVisible(remote)) {
       // The user meant the name, which now belongs to the target.
       String targetKey = ChangeKeys.forSetting(local.getMergedInto(), setting);
@@ -212,7 +206,6 @@ final class ChangeMerger {
   private void extendPolicy(IndexInfo remote) {
     new RetentionGuard(transaction, source)
         .extendPolicy(remote.getUuid(), LifecyclePolicies.getPolicyName(remote.getSettingsMap()));
-    indicesWithNewPolicy.add(remote);
   }
 
   /**

@@ -32,6 +32,12 @@ public final class LifecyclePolicies {
   /** Returns why the policy that {@code index} names has no effect on it, or null. */
   public @Nullable String findProblem(IndexInfo index) {
     String name = getPolicyName(index.getSettingsMap());
+    if (RetentionHolds.isHeld(name)) {
+      return ("index [%s] is held and does not expire, because merged catalogs differ in its"
+              + " retention. Check lifecycle policy [%s] and put it again, or set [%s]")
+          .formatted(
+              index.getName(), RetentionHolds.removeHold(name), IndexSettings.LIFECYCLE_NAME);
+    }
     if (!name.isEmpty() && state.findResource(Resource.Kind.LIFECYCLE_POLICY, name) == null) {
       return "lifecycle policy [%s] of index [%s] does not exist".formatted(name, index.getName());
     }
@@ -113,7 +119,11 @@ public final class LifecyclePolicies {
     return getPolicy(getPolicyName(index.getSettingsMap()));
   }
 
+  /** A held index still rolls over. */
   LifecyclePolicy getPolicy(String name) {
+    if (RetentionHolds.isHeld(name)) {
+      return getPolicy(RetentionHolds.removeHold(name)).withoutDelete();
+    }
     return parsedPolicies.computeIfAbsent(
         name,
         _ -> {
@@ -159,7 +169,10 @@ public final class LifecyclePolicies {
 
   Stream<IndexInfo> listIndices(String policyName) {
     return state.indicesByName().values().stream()
-        .filter(index -> getPolicyName(index.getSettingsMap()).equals(policyName));
+        .filter(
+            index ->
+                RetentionHolds.removeHold(getPolicyName(index.getSettingsMap()))
+                    .equals(policyName));
   }
 
   private void checkTarget(

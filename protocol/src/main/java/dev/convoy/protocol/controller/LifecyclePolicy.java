@@ -67,6 +67,15 @@ record LifecyclePolicy(
                             || shard.getSizeBytes() >= maxShardSizeBytes));
   }
 
+  /** A policy with a rollover action never deletes a plain index. */
+  long getRetentionMillis(boolean isStream) {
+    return !isStream && hasRollover() ? UNLIMITED : retentionMillis;
+  }
+
+  LifecyclePolicy withoutDelete() {
+    return withRetention(UNLIMITED, problem);
+  }
+
   boolean hasRollover() {
     return LongStream.of(
             maxAgeMillis, maxDocuments, maxSizeBytes, maxShardDocuments, maxShardSizeBytes)

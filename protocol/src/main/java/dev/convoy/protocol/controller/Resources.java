@@ -46,6 +46,7 @@ public final class Resources {
       }
       case LIFECYCLE_POLICY -> {
         LifecyclePolicy.validate(resource.getJson());
+        RetentionHolds.releaseIndices(transaction, resource.getName());
         new LifecyclePolicies(transaction.getState()).checkUsers(resource.getName());
       }
       case AUTO_FOLLOW_PATTERN ->

@@ -10,20 +10,18 @@ import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The retention rule of mirroring and merging: another cluster's changes shorten the life of data
- * only if a user made them for that data. Wherever else two policies meet, the longer one holds. No
- * policy, a missing one and one that cannot delete the index are the longest.
+ * Keeps the former retention of selected indices and templates, if necessary through copies of
+ * their policies. No policy, a missing one, a held one and one that cannot delete the index are the
+ * longest.
  *
  * <p>It compares the transaction's catalog with a former one, so call it after the changes.
  */
@@ -103,52 +101,12 @@ final class RetentionGuard {
         .forEach(this::preserveStream);
   }
 
-  /**
-   * Gives those of {@code indices} that have their policy from a template of the former catalog the
-   * policy of the current template, if that is longer.
-   */
-  void extendToCurrentTemplates(List<IndexInfo> indices) {
-    Map<String, List<IndexInfo>> indicesByTarget = new TreeMap<>();
-    indices.forEach(
-        index ->
-            indicesByTarget
-                .computeIfAbsent(ClusterState.getAccessName(index), _ -> new ArrayList<>())
-                .add(index));
-    indicesByTarget.values().forEach(this::extendToCurrentTemplate);
-  }
-
   /** Gives the documents of index {@code uuid} the policy {@code policyName}, if that is longer. */
   void extendPolicy(long uuid, String policyName) {
     IndexInfo index = IndexMerges.findVisibleIndex(transaction.getState(), uuid);
     if (index != null
         && isLonger(transaction.getState(), policyName, getPolicyName(index), isStream(index))) {
       setPolicy(index, policyName);
-    }
-  }
-
-  /** All {@code indices} have one access name. */
-  private void extendToCurrentTemplate(List<IndexInfo> indices) {
-    String staleName = findTemplatePolicy(former, indices.getFirst());
-    String currentName = findTemplatePolicy(transaction.getState(), indices.getFirst());
-    StreamInfo stream = transaction.getState().streams().get(indices.getFirst().getStream());
-    if (currentName == null && staleName != null && stream != null) {
-      // Only the write index still shows the policy of the stream's last template.
-      currentName = getPolicyName(transaction.getWriteIndex(stream));
-    }
-    // A generation can precede the former template, so a new version counts under the same policy.
-    if (currentName == null
-        || (currentName.equals(staleName)
-            && (stream == null
-                || !GenerationContent.hasTemplateChanged(
-                    former, transaction.getState(), stream.getName())))) {
-      return;
-    }
-    for (IndexInfo index : indices) {
-      // The request that creates a plain index can name a policy, and that leaves no record.
-      if (!hasUsersPolicy(former, index)
-          && (isStream(index) || getPolicyName(index).equals(staleName))) {
-        extendPolicy(index.getUuid(), currentName);
-      }
     }
   }
 
@@ -245,10 +203,9 @@ final class RetentionGuard {
 
   private long getRetentionMillis(ClusterState state, String name, boolean isStream) {
     Resource policy = state.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
-    LifecyclePolicy parsed =
-        policiesByJson.computeIfAbsent(
-            policy == null ? EMPTY_POLICY : policy.getJson(), LifecyclePolicy::parse);
-    return !isStream && parsed.hasRollover() ? Long.MAX_VALUE : parsed.retentionMillis();
+    return policiesByJson
+        .computeIfAbsent(policy == null ? EMPTY_POLICY : policy.getJson(), LifecyclePolicy::parse)
+        .getRetentionMillis(isStream);
   }
 
   private void setPolicy(IndexInfo index, String policyName) {
@@ -300,16 +257,10 @@ final class RetentionGuard {
 
   /** Returns the policy that the generation after {@code writeIndex} would get. */
   private static String getNextPolicy(ClusterState state, IndexInfo writeIndex) {
-    return requireNonNullElse(findTemplatePolicy(state, writeIndex), getPolicyName(writeIndex));
-  }
-
-  /** Returns the policy of a new index like {@code index}, or null if no template decides that. */
-  private static @Nullable String findTemplatePolicy(ClusterState state, IndexInfo index) {
-    IndexTemplate template = IndexTemplate.findMatching(state, ClusterState.getAccessName(index));
-    if (template == null || template.createsStream() != isStream(index)) {
-      return isStream(index) ? null : "";
-    }
-    return template.findPolicyName(state);
+    IndexTemplate template = IndexTemplate.findMatching(state, writeIndex.getStream());
+    return requireNonNullElse(
+        template == null || !template.createsStream() ? null : template.findPolicyName(state),
+        getPolicyName(writeIndex));
   }
 
   private static String getPolicyName(IndexInfo index) {

@@ -15,11 +15,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No mirroring or merge shortens a retention unless a user asked for that for this data. */
+/** No mirroring shortens the retention of local data, and no merge that of any index. */
 class RetentionGuardTest extends TwoClusterTestCase {
   private static final int SHORT = 1;
   private static final int LONG = 100;
   private static final int UNLIMITED = Integer.MAX_VALUE;
+  private static final int HELD = -1;
   private static final String WINDOW = "index.max_result_window";
 
   @ParameterizedTest
@@ -119,13 +120,13 @@ class RetentionGuardTest extends TwoClusterTestCase {
     ControllerFixture leader = isHomePromotedAgain ? home : east;
     leader.create("audit-2");
 
-    assertThat(getHours(leader, "audit-1")).isEqualTo(LONG);
+    assertThat(getHours(leader, "audit-1")).isEqualTo(HELD);
     assertThat(getHours(leader, "audit-2")).isEqualTo(LONG);
-    assertThat(getHours(leader, "scratch")).isEqualTo(SHORT);
+    assertThat(getHours(leader, "scratch")).isEqualTo(isHomePromotedAgain ? HELD : SHORT);
   }
 
   @Test
-  void adoptedStreamKeepsItsRetentionWhenTheLeaderCreatedAShorterPolicyOfThatName() {
+  void adoptedStreamIsHeldWhenTheLeaderCreatedAShorterPolicyOfThatName() {
     east.follow(home, "*");
     putStreamPolicy(home, "policy", LONG);
     putStreamTemplate(home, "audit", "audit", "policy");
@@ -135,12 +136,13 @@ class RetentionGuardTest extends TwoClusterTestCase {
     exchangeCatalogs(east, home);
     east.rollOver("audit");
 
-    assertThat(listHours(east, "audit")).containsExactly(LONG, LONG, LONG);
+    assertThat(listHours(east, "audit")).containsExactly(HELD, HELD, LONG);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void userShortensASharedPolicyForTheGenerationsOfBothLeaders(boolean isChangedOnEast) {
+  void shortenedSharedPolicyHoldsTheOtherLeadersGenerationsUntilItIsPutAgain(
+      boolean isChangedOnEast) {
     putStreamPolicy(home, "policy", LONG);
     putStreamTemplate(home, "events", "events-*", "policy");
     home.createStreams(1);
@@ -150,11 +152,14 @@ class RetentionGuardTest extends TwoClusterTestCase {
     putStreamPolicy(isChangedOnEast ? east : home, "policy", SHORT);
     exchangeCatalogs(east, home);
 
+    assertThat(listHours(east, "events-0"))
+        .isEqualTo(isChangedOnEast ? List.of(SHORT, HELD, SHORT) : List.of(HELD, SHORT, HELD));
+    putStreamPolicy(east, "policy", SHORT);
     assertThat(listHours(east, "events-0")).containsExactly(SHORT, SHORT, SHORT);
   }
 
   @Test
-  void adoptedStreamKeepsItsRetentionWhenTheLeaderCreatedAnotherTemplateOfThatName() {
+  void adoptedStreamIsHeldWhenTheLeaderCreatedAnotherTemplateOfThatName() {
     createStreamAndFollow("short");
     putStreamTemplate(home, "logs", "audit", "long");
     home.create("audit");
@@ -163,7 +168,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
     exchangeCatalogs(east, home);
     east.rollOver("audit");
 
-    assertThat(listHours(east, "audit")).containsExactly(LONG, LONG, LONG);
+    assertThat(listHours(east, "audit")).containsExactly(HELD, HELD, LONG);
   }
 
   @Test
@@ -177,7 +182,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
     east.recordSample(east.listBackingIndices("audit").getLast(), 1);
     east.advance(Duration.ofHours(1));
 
-    assertThat(listHours(east, "audit")).containsExactly(UNLIMITED, UNLIMITED, UNLIMITED);
+    assertThat(listHours(east, "audit")).containsExactly(HELD, UNLIMITED, UNLIMITED);
   }
 
   @Test
@@ -199,7 +204,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void sharedIndexKeepsThePolicyThatItsUserNamed(boolean isHomePromotedAgain) {
+  void sharedIndexIsHeldIfItsPolicyLosesTheMerge(boolean isHomePromotedAgain) {
     home.create("orders");
     east.follow(home, "*");
     putPolicy(home, "policy", LONG);
@@ -213,11 +218,11 @@ class RetentionGuardTest extends TwoClusterTestCase {
       exchangeCatalogs(east, home);
     }
 
-    assertThat(getHours(home, "orders")).isEqualTo(LONG);
+    assertThat(getHours(home, "orders")).isEqualTo(HELD);
   }
 
   @Test
-  void adoptedIndexKeepsTheVersionOfASharedPolicyThatTheLeaderNeverSaw() {
+  void adoptedIndexIsHeldIfTheLeaderNeverSawItsVersionOfAPolicy() {
     putPolicy(home, "policy", SHORT);
     east.follow(home, "*");
     putPolicy(home, "policy", LONG);
@@ -226,11 +231,11 @@ class RetentionGuardTest extends TwoClusterTestCase {
     putPolicy(east, "policy", SHORT);
     exchangeCatalogs(east, home);
 
-    assertThat(getHours(east, "audit")).isEqualTo(LONG);
+    assertThat(getHours(east, "audit")).isEqualTo(HELD);
   }
 
   @Test
-  void adoptedIndexKeepsAPolicyThatTheLeaderDeletedAndCreatedAgain() {
+  void adoptedIndexIsHeldIfTheLeaderDeletedItsPolicyAndCreatedItAgain() {
     putPolicy(home, "policy", LONG);
     east.follow(home, "*");
     createIndex(home, "audit", LIFECYCLE_NAME, "policy");
@@ -239,7 +244,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
     putPolicy(east, "policy", SHORT);
     exchangeCatalogs(east, home);
 
-    assertThat(getHours(east, "audit")).isEqualTo(LONG);
+    assertThat(getHours(east, "audit")).isEqualTo(HELD);
   }
 
   @Test
@@ -256,39 +261,39 @@ class RetentionGuardTest extends TwoClusterTestCase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void generationOfAReplacedTemplateGetsTheLongerPolicy(boolean isNewPolicyLonger) {
+  void generationOfAReplacedTemplateIsHeld(boolean isNewPolicyLonger) {
     createStreamAndFollow(isNewPolicyLonger ? "short" : "long");
     putStreamTemplate(home, "events", "events-*", isNewPolicyLonger ? "long" : "short");
     promoteEastAndMerge();
 
     assertThat(listHours(east, "events-0"))
-        .isEqualTo(isNewPolicyLonger ? List.of(SHORT, LONG, LONG) : List.of(LONG, LONG, SHORT));
+        .isEqualTo(isNewPolicyLonger ? List.of(SHORT, HELD, LONG) : List.of(LONG, HELD, SHORT));
   }
 
   @Test
-  void adoptedGenerationOfAReplacedTemplateGetsTheLongerPolicy() {
+  void adoptedGenerationOfAReplacedTemplateIsHeld() {
     createStreamAndFollow("short");
     putStreamTemplate(home, "events", "events-*", "long");
     east.promote(2);
     home.promote(3);
     exchangeCatalogs(home, east);
 
-    assertThat(listHours(home, "events-0")).containsExactly(SHORT, LONG, LONG);
+    assertThat(listHours(home, "events-0")).containsExactly(SHORT, HELD, LONG);
   }
 
   @Test
-  void generationOfAReplacedTemplateGetsItsPolicyAlthoughALaterChangeWins() {
+  void generationOfAReplacedTemplateIsHeldAlthoughALaterChangeWins() {
     createStreamAndFollow("short");
     putStreamTemplate(home, "events", "events-*", "long");
     east.promote(2);
     putStreamTemplate(east, "events", "events-*", "long");
     exchangeCatalogs(east, home);
 
-    assertThat(listHours(east, "events-0")).containsExactly(SHORT, LONG);
+    assertThat(listHours(east, "events-0")).containsExactly(SHORT, HELD);
   }
 
   @Test
-  void plainIndexOfAReplacedTemplateGetsTheLongerPolicyUnlessItNamesItsOwn() {
+  void plainIndexOfAReplacedTemplateIsHeldUnlessItNamesItsOwn() {
     putPlainPolicies();
     putPolicy(home, "own", 2 * SHORT);
     putPlainTemplate(home, "daily-*", "short");
@@ -299,12 +304,12 @@ class RetentionGuardTest extends TwoClusterTestCase {
     createIndex(east, "daily-2", LIFECYCLE_NAME, "own");
     exchangeCatalogs(east, home);
 
-    assertThat(getHours(east, "daily-1")).isEqualTo(LONG);
+    assertThat(getHours(east, "daily-1")).isEqualTo(HELD);
     assertThat(getHours(east, "daily-2")).isEqualTo(2 * SHORT);
   }
 
   @Test
-  void extensionByAMergeDoesNotReplaceAUsersLongerPolicy() {
+  void policyThatAFormerLeaderNamedDoesNotReleaseAHold() {
     createStreamAndFollow("short");
     putStreamPolicy(home, "longest", 2 * LONG);
     east.mirror(home);
@@ -318,10 +323,10 @@ class RetentionGuardTest extends TwoClusterTestCase {
     east.putIndexSetting(stale, LIFECYCLE_NAME, "longest");
     west.promote(3);
     exchangeCatalogs(west, home);
-    assertThat(getHours(west, stale)).isEqualTo(LONG);
+    assertThat(getHours(west, stale)).isEqualTo(HELD);
 
     exchangeCatalogs(west, home, east);
-    assertThat(getHours(west, stale)).isEqualTo(2 * LONG);
+    assertThat(getHours(west, stale)).isEqualTo(HELD);
   }
 
   @ParameterizedTest
@@ -353,12 +358,13 @@ class RetentionGuardTest extends TwoClusterTestCase {
     east.promote(2);
     createIndex(east, "orders", LIFECYCLE_NAME, "short");
     exchangeCatalogs(east, home);
-    assertThat(getHours(east, "orders")).isEqualTo(UNLIMITED);
+    assertThat(getHours(east, "orders")).isEqualTo(HELD);
 
     east.putIndexSetting("orders", LIFECYCLE_NAME, "short");
+    assertThat(getHours(east, "orders")).isEqualTo(SHORT);
     home.promote(3);
     exchangeCatalogs(home, east);
-    assertThat(getHours(home, "orders")).isEqualTo(SHORT);
+    assertThat(getHours(home, "orders")).isEqualTo(HELD);
   }
 
   @Test
@@ -373,7 +379,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
     exchangeCatalogs(east, home);
     east.create("events-new");
 
-    assertThat(listHours(east, "events-home")).containsOnly(SHORT);
+    assertThat(listHours(east, "events-home")).containsExactly(HELD, SHORT);
     assertThat(listHours(east, "events-new")).containsExactly(LONG);
   }
 
@@ -442,7 +448,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
   }
 
   @Test
-  void generationOfAReplacedTemplateIsComparedWithEachVersionThatArrives() {
+  void generationOfAReplacedTemplateStaysHeldWhileFurtherVersionsArrive() {
     var west = new ControllerFixture("west", 3, "home", "east");
     createStreamAndFollow("long");
     putStreamTemplate(home, "events", "events-*", "short");
@@ -451,11 +457,12 @@ class RetentionGuardTest extends TwoClusterTestCase {
     east.promote(2);
     String stale = east.listBackingIndices("events-0").getLast();
     mergeReport(east, west);
+    assertThat(getHours(east, stale)).isEqualTo(HELD);
     putStreamPolicy(east, "short", 2 * LONG);
-    assertThat(getHours(east, stale)).isEqualTo(LONG);
 
     mergeReport(east, home);
-
+    assertThat(getHours(east, stale)).isEqualTo(HELD);
+    east.putIndexSetting(stale, LIFECYCLE_NAME, "short");
     assertThat(getHours(east, stale)).isEqualTo(2 * LONG);
   }
 
@@ -473,7 +480,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
     putPolicy(home, "policy", SHORT);
     mergeChangesOfHome();
 
-    assertThat(getHours(east, "orders")).isEqualTo(UNLIMITED);
+    assertThat(getHours(east, "orders")).isEqualTo(HELD);
   }
 
   @Test
@@ -491,7 +498,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
     east.promote(3);
     mergeReport(east, west);
 
-    assertThat(getHours(east, "orders")).isEqualTo(UNLIMITED);
+    assertThat(getHours(east, "orders")).isEqualTo(HELD);
   }
 
   @Test
@@ -507,7 +514,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
 
     east.adopt(home);
 
-    assertThat(getHours(east, unseen)).isEqualTo(UNLIMITED);
+    assertThat(getHours(east, unseen)).isEqualTo(HELD);
   }
 
   @Test
@@ -531,7 +538,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
   }
 
   @Test
-  void adoptedGenerationGetsThePolicyOfATemplateThatWasDeletedSince() {
+  void adoptedGenerationIsHeldIfItMissedATemplateThatWasDeletedSince() {
     createStreamAndFollow("short");
     east.promote(2);
     putStreamTemplate(east, "events", "events-*", "long");
@@ -547,7 +554,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
 
     east.adopt(home);
 
-    assertThat(getHours(east, stale)).isEqualTo(LONG);
+    assertThat(getHours(east, stale)).isEqualTo(HELD);
   }
 
   @Test
@@ -584,7 +591,21 @@ class RetentionGuardTest extends TwoClusterTestCase {
     home.promote(3);
     mergeReport(home, east);
 
-    assertThat(getHours(home, "orders")).isEqualTo(LONG);
+    assertThat(getHours(home, "orders")).isEqualTo(change.equals("policy") ? HELD : LONG);
+  }
+
+  @Test
+  void generationIsHeldIfBothLeadersChangedThePolicyOfAnUnseenTemplate() {
+    createStreamAndFollow("long");
+    putStreamTemplate(home, "events", "events-*", "short");
+    putStreamPolicy(home, "short", 2 * LONG);
+    east.promote(2);
+    String stale = east.listBackingIndices("events-0").getLast();
+    putStreamPolicy(east, "short", 2 * SHORT);
+
+    mergeReport(east, home);
+
+    assertThat(getHours(east, stale)).isEqualTo(HELD);
   }
 
   /** Runs both steps of a report of {@code member}. */
@@ -619,6 +640,9 @@ class RetentionGuardTest extends TwoClusterTestCase {
   }
 
   private static int getHours(ControllerFixture cluster, String index) {
+    if (RetentionHolds.isHeld(cluster.getIndex(index).getSettingsOrDefault(LIFECYCLE_NAME, ""))) {
+      return HELD;
+    }
     LifecyclePolicy policy =
         new LifecyclePolicies(cluster.getState()).getPolicy(cluster.getIndex(index));
     return Math.clamp(TimeUnit.MILLISECONDS.toHours(policy.retentionMillis()), 0, UNLIMITED);

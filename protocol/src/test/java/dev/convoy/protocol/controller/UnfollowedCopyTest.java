@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
-import dev.convoy.model.proto.Resource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,7 +74,7 @@ class UnfollowedCopyTest extends TwoClusterTestCase {
   }
 
   @Test
-  void localStreamKeepsItsRetentionWithoutItsLocalGenerations() {
+  void localStreamIsHeldWithoutItsLocalGenerations() {
     putStreamPolicy(home, "retain", 100);
     home.putStreamTemplate("{'lifecycle.name':'retain'}");
     east.follow(home, "other-*");
@@ -83,12 +82,11 @@ class UnfollowedCopyTest extends TwoClusterTestCase {
     east.promote(2);
     east.deleteIndex(east.listBackingIndices(STREAM).getFirst());
     String generation = east.listBackingIndices(STREAM).getFirst();
-    long expectedMillis = getRetentionMillis(east, generation);
     putStreamPolicy(home, "retain", 1);
 
     exchangeCatalogs(east, home);
 
-    assertThat(getRetentionMillis(east, generation)).isEqualTo(expectedMillis);
+    assertThat(getRetentionMillis(east, generation)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
@@ -104,9 +102,9 @@ class UnfollowedCopyTest extends TwoClusterTestCase {
   }
 
   private static long getRetentionMillis(ControllerFixture cluster, String indexName) {
-    String name = LifecyclePolicies.getPolicyName(cluster.getIndex(indexName).getSettingsMap());
-    Resource policy = cluster.getState().findResource(Resource.Kind.LIFECYCLE_POLICY, name);
-    return LifecyclePolicy.parse(policy.getJson()).retentionMillis();
+    return new LifecyclePolicies(cluster.getState())
+        .getPolicy(cluster.getIndex(indexName))
+        .retentionMillis();
   }
 
   private static void unfollow(ControllerFixture cluster, String name) {
