@@ -264,7 +264,9 @@ final class RetentionChecker {
     Resource put = command.getPutResource();
     for (IndexInfo index : listIndices(before)) {
       String formerName = getPolicyName(before, index);
-      if (formerName.startsWith(HOLD_PREFIX) && !index.hasFollow() && after.indices().containsKey(index.getUuid())) {
+      if (formerName.startsWith(HOLD_PREFIX)
+          && !index.hasFollow()
+          && after.indices().containsKey(index.getUuid())) {
         boolean isReleased = !getPolicyName(after, index).equals(formerName);
         boolean isRequested =
             namesPolicy(command, before, after, index)

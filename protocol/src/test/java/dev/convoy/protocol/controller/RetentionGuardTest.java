@@ -600,12 +600,13 @@ class RetentionGuardTest extends TwoClusterTestCase {
     putStreamTemplate(home, "events", "events-*", "short");
     putStreamPolicy(home, "short", 2 * LONG);
     east.promote(2);
-    String stale = east.listBackingIndices("events-0").getLast();
+    east.create("events-new");
     putStreamPolicy(east, "short", 2 * SHORT);
 
     mergeReport(east, home);
+    east.rollOver("events-new");
 
-    assertThat(getHours(east, stale)).isEqualTo(HELD);
+    assertThat(listHours(east, "events-new")).startsWith(HELD).endsWith(2 * LONG);
   }
 
   /** Runs both steps of a report of {@code member}. */
