@@ -12,6 +12,8 @@ public enum Capability {
 
   /** Detached indices in the cluster state, and restored indices with a {@code source_uuid}. */
   RESTORES(FeatureLevel.CAPABILITIES),
+  /** A leader retains the copies of deleted backing, merged and formerly local indices too. */
+  RETAINED_TAILS(FeatureLevel.CAPABILITIES),
   ;
 
   private final FeatureLevel level;

@@ -46,7 +46,10 @@ public final class CatalogAdoption {
     if (update.getBaseVersion() == 0
         && transaction.getCluster().getFailover().getUnadoptedClustersList().contains(member)) {
       RetainedDeletions.releaseAll(transaction);
-      ClusterState reported = ClusterState.EMPTY.apply(update.toBuilder().clearShards().build());
+      ClusterState reported =
+          RetainedDeletions.omitOtherCopies(
+              ClusterState.EMPTY.apply(update.toBuilder().clearShards().build()),
+              transaction.getState());
       ClusterState source = reported.omitDeletedIndices();
       if (UnfollowedCopies.awaitsJoin(transaction, source)) {
         // With a tail address, the unfollowed copy would be recovered into the hidden index.

@@ -153,7 +153,7 @@ public final class CatalogExport {
             .getOrDefault(stream.getName(), StreamInfo.getDefaultInstance())
             .getIndexUuidsList()
             .stream()
-            .filter(state.indices()::containsKey)
+            .filter(uuid -> state.findIndex(uuid) != null)
             .toList();
     if (known.isEmpty() || Collections.indexOfSubList(uuids, known) != 0) {
       return stream;

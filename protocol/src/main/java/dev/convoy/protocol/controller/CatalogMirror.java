@@ -201,8 +201,12 @@ public final class CatalogMirror {
     List<IndexInfo> deleted = new ArrayList<>();
     for (long uuid :
         isSnapshot ? transaction.getState().indices().keySet() : update.getRemovedIndicesList()) {
-      IndexInfo index = updatedIndices.containsKey(uuid) ? null : findFollowedIndex(uuid);
-      if (index != null && wasKnownToLeader(index)) {
+      IndexInfo index = findFollowedIndex(uuid);
+      IndexInfo remote = updatedIndices.get(uuid);
+      if (index != null
+          && (remote == null
+              ? wasKnownToLeader(index)
+              : RetainedDeletions.isOtherCopy(index, remote))) {
         deleted.add(index);
       }
     }
@@ -249,6 +253,7 @@ public final class CatalogMirror {
   private void updateExistingIndex(IndexInfo remote) {
     IndexInfo local = findFollowedIndex(remote.getUuid());
     if (local != null
+        && (!ClusterState.isDeleted(local) || canFollowStream(remote.getStream()))
         && (!ClusterState.isVisible(remote)
             || (ClusterState.isVisible(local) && local.getName().equals(remote.getName()))
             || releaseName(remote.getName()))) {
@@ -260,6 +265,18 @@ public final class CatalogMirror {
         streamsToPrune.add(local.getStream());
       }
     }
+  }
+
+  /** Returns whether a retained generation would get its stream {@code name} back. */
+  private boolean canFollowStream(String name) {
+    ClusterState state = transaction.getState();
+    StreamInfo stream = state.streams().get(name);
+    IndexInfo holder =
+        stream == null
+            ? state.indicesByName().get(name)
+            : state.indices().get(stream.getIndexUuidsList().getLast());
+    return name.isEmpty()
+        || ((holder == null || holder.hasFollow()) && (stream != null || isSelected.test(name)));
   }
 
   /** A hidden index is followed only together with the index that it is merged into. */

@@ -125,7 +125,7 @@ public final class Generations {
     if (remote.hasRetryWindow()
         && window.removeIf(
             uuid ->
-                source.indices().containsKey(uuid)
+                source.findIndex(uuid) != null
                     && !remoteWindow.getIndexUuidsList().contains(uuid)
                     // Its copy of the window may precede the adoption that entered the generation.
                     && (!local.getRetryWindow().getAdoptedUuidsList().contains(uuid)
@@ -136,7 +136,7 @@ public final class Generations {
 
   static void recordTimeRanges(Transaction transaction, RecordTimeRanges request) {
     for (RecordTimeRanges.Entry entry : request.getEntriesList()) {
-      if (transaction.getState().indices().containsKey(entry.getIndexUuid())) {
+      if (transaction.getState().findIndex(entry.getIndexUuid()) != null) {
         IndexInfo index = Indices.getWritableIndex(transaction, entry.getIndexUuid());
         IndexInfo.Builder updated = widenRanges(index, entry.getRanges());
         if (entry.hasFinishedShard()

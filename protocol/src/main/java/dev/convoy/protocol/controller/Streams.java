@@ -47,8 +47,8 @@ public final class Streams {
             .map(uuid -> Indices.getWritableIndex(transaction, uuid))
             .toList();
     UnfollowedCopies.renewLocalBranch(transaction, generations);
-    generations.forEach(transaction::removeIndex);
     transaction.removeStream(name);
+    generations.forEach(index -> RetainedDeletions.deleteIndex(transaction, index, false));
     Aliases.removeDeletedTarget(transaction, name);
   }
 

@@ -5,15 +5,15 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RetentionLease;
-import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Delays the expiry of a generation whose writes a possible successor may lack. That cluster can
- * take over and extend the policy, and then needs the tail. {@link RetainedDeletions} does the same
- * for plain indices.
+ * take over and extend the policy, and then needs the tail. {@link RetainedDeletions} keeps the
+ * copies of every other deleted index.
  */
 final class UnreplicatedGenerations {
   private UnreplicatedGenerations() {}
@@ -36,27 +36,41 @@ final class UnreplicatedGenerations {
   }
 
   /**
-   * A follower that still fetches receives the tail or the deletion. A lease becomes idle only
-   * after a timeout, so a follower that has not mirrored the rollover counts as disconnected too.
+   * Returns whether a possible successor still fetches {@code index} and may lack some of its
+   * writes. Its link may have failed a moment ago.
+   */
+  static boolean hasLaggingFollower(Transaction transaction, IndexInfo index) {
+    return RetainedDeletions.listPossibleSuccessors(transaction.getCluster()).stream()
+        .flatMap(member -> streamLaggingLeases(transaction, member, index))
+        .anyMatch(lease -> lease.getIdleSinceMillis() == 0);
+  }
+
+  /**
+   * A lease becomes idle only after a timeout, so a follower that has not mirrored the rollover
+   * counts as disconnected too.
    */
   private static boolean mayLackWrites(
       Transaction transaction, String member, StreamInfo stream, IndexInfo index) {
-    String clusterUuid =
-        Members.getMember(transaction.getCluster(), member).getBoot().getClusterUuid();
     List<Long> uuids = stream.getIndexUuidsList();
     IndexInfo nextGeneration = transaction.getIndex(uuids.get(uuids.indexOf(index.getUuid()) + 1));
     boolean hasMirroredRollover = transaction.isMirroredBy(member, nextGeneration.getOrigin());
-    for (ShardPlacement shard : transaction.listShards(index)) {
-      ShardSample sample = transaction.getSamples().getSample(shard.getKey());
-      for (RetentionLease lease : shard.getLeasesList()) {
-        if (lease.getClusterUuid().equals(clusterUuid)
-            && (lease.getIdleSinceMillis() != 0 || !hasMirroredRollover)
-            && (!sample.hasKey() || lease.getRetainedFrom() < sample.getEnd())) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return streamLaggingLeases(transaction, member, index)
+        .anyMatch(lease -> lease.getIdleSinceMillis() != 0 || !hasMirroredRollover);
+  }
+
+  /** Returns the leases of {@code member} that are not known to have reached their shard's end. */
+  private static Stream<RetentionLease> streamLaggingLeases(
+      Transaction transaction, String member, IndexInfo index) {
+    String clusterUuid =
+        Members.getMember(transaction.getCluster(), member).getBoot().getClusterUuid();
+    return transaction.listShards(index).stream()
+        .flatMap(
+            shard -> {
+              ShardSample sample = transaction.getSamples().getSample(shard.getKey());
+              return shard.getLeasesList().stream()
+                  .filter(lease -> lease.getClusterUuid().equals(clusterUuid))
+                  .filter(lease -> !sample.hasKey() || lease.getRetainedFrom() < sample.getEnd());
+            });
   }
 
   /** Retention resumes before a disk is full, which would stop writes. */

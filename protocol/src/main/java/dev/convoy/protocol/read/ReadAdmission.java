@@ -94,7 +94,7 @@ public record ReadAdmission(
    * the deletion of a whole stream is atomic.
    */
   public boolean isDeletedGeneration(long indexUuid, ClusterState before) {
-    if (before.version() == state.version() || state.indices().containsKey(indexUuid)) {
+    if (before.version() == state.version() || state.findIndex(indexUuid) != null) {
       return false;
     }
     IndexInfo index = before.indices().get(indexUuid);

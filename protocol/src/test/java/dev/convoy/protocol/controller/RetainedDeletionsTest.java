@@ -11,12 +11,17 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.Unfollow;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader keeps the copies of a deleted index until no successor can need their tail. */
 class RetainedDeletionsTest extends TwoClusterTestCase {
+  private static final String STREAM = "events-0";
+
   private long uuid;
 
   @BeforeEach
@@ -68,7 +73,7 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     promoteEastAndMerge();
 
     assertThat(east.getIndex("orders").getMappingJson()).contains("added");
-    assertAwaitsTailOfHome();
+    assertAwaitsTailOfHome("orders");
     east.report(east.getShard("orders"), ShardReport.newBuilder().setWrittenAfterDeletion(true));
     exchangeCatalogs(east, home);
     assertThat(home.getIndex("orders").getUuid()).isEqualTo(uuid);
@@ -92,7 +97,7 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
 
     promoteEastAndMerge();
 
-    assertAwaitsTailOfHome();
+    assertAwaitsTailOfHome("orders");
     assertThat(home.getIndex("orders").getUuid()).isEqualTo(uuid);
   }
 
@@ -106,6 +111,71 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
 
     assertThat(east.getState().indices()).doesNotContainKey(unseenUuid);
     assertThat(home.getState().indices()).doesNotContainKey(unseenUuid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorThatVoidsTheDeletionRecoversTheTailOfAGeneration(boolean deletesStream) {
+    home.putStreamTemplate("{}");
+    home.create(STREAM);
+    east.mirror(home);
+    String generation = home.listBackingIndices(STREAM).getFirst();
+    if (deletesStream) {
+      home.execute(Command.newBuilder().setDeleteStream(STREAM));
+    } else {
+      home.rollOver(STREAM);
+      home.deleteIndex(generation);
+    }
+    assertThat(home.getState().indicesByName()).doesNotContainKey(generation);
+
+    promoteEastAndMerge();
+
+    assertAwaitsTailOfHome(generation);
+    east.report(east.getShard(generation), ShardReport.newBuilder().setWrittenAfterDeletion(true));
+    exchangeCatalogs(east, home);
+    assertThat(home.getIndex(generation).getStream()).isEqualTo(STREAM);
+    assertThat(home.listBackingIndices(STREAM)).isEqualTo(east.listBackingIndices(STREAM));
+  }
+
+  @Test
+  void deletedTargetIsRetainedWithItsHiddenIndex() {
+    home.create("twice");
+    east.promote(2);
+    east.create("twice");
+    exchangeCatalogs(east, home);
+    IndexInfo target = east.getIndex("twice");
+
+    east.deleteIndex("twice");
+
+    assertThat(east.getState().listDeletedIndices())
+        .extracting(IndexInfo::getUuid)
+        .containsExactlyInAnyOrder(target.getUuid(), target.getMergedUuids(0));
+    home.promote(3);
+    exchangeCatalogs(home, east);
+    assertThat(home.getShard("twice").getTailSourcesList())
+        .anyMatch(source -> !source.getTransportAddress().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tailOfAnUnfollowedIndexGoesOnlyToACopyThatTheDeletionAppliesTo(boolean isMirrored) {
+    long createdVersionInEast = east.getShard("orders").getCreatedVersion();
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    east.promote(2);
+    if (isMirrored) {
+      exchangeCatalogs(east, home);
+    }
+    east.deleteIndex("orders");
+    assertThat(east.getState().listDeletedIndices()).hasSize(1);
+
+    home.promote(3);
+    exchangeCatalogs(home, east);
+
+    assertThat(home.getIndex("orders").hasPendingDeletion()).isEqualTo(isMirrored);
+    assertThat(TailSources.findSource(home.getShard("orders"), "east") >= 0).isEqualTo(isMirrored);
+    // The spared copy replaces the deleted one in a new placement.
+    assertThat(east.getShard("orders").getCreatedVersion() > createdVersionInEast)
+        .isEqualTo(!isMirrored);
   }
 
   @Test
@@ -164,8 +234,8 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     assertThat(state.shards()).containsKey(new ShardId(uuid, 0));
   }
 
-  private void assertAwaitsTailOfHome() {
-    assertThat(east.getShard("orders").getTailSourcesList())
+  private void assertAwaitsTailOfHome(String indexName) {
+    assertThat(east.getShard(indexName).getTailSourcesList())
         .filteredOn(source -> !source.getTransportAddress().isEmpty())
         .extracting(RemoteShard::getCluster)
         .containsExactly("home");

@@ -86,7 +86,10 @@ final class TimeRangeReporter implements Closeable {
   private void onStateChanged(ClusterState state, MetadataDelta delta) {
     delta.getRemovedIndicesList().forEach(unfinishedUuids::remove);
     for (IndexInfo index : delta.getIndicesList()) {
-      if (RunningTime.isRolledOver(index) && !RetryWindow.isFinished(index) && !index.hasFollow()) {
+      if (RunningTime.isRolledOver(index)
+          && !RetryWindow.isFinished(index)
+          && !index.hasFollow()
+          && !ClusterState.isDeleted(index)) {
         unfinishedUuids.add(index.getUuid());
       } else {
         unfinishedUuids.remove(index.getUuid());
