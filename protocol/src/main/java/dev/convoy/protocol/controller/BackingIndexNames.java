@@ -38,6 +38,14 @@ public final class BackingIndexNames {
     return matcher.matches() ? matcher.group(1) : name;
   }
 
+  /** Returns {@code name}, of a generation, as it would be in {@code stream}. */
+  static String replaceStreamName(String name, String stream) {
+    Matcher matcher = NAME_PATTERN.matcher(name);
+    return Names.BACKING_INDEX_PREFIX
+        + stream
+        + (matcher.matches() ? name.substring(matcher.end(1)) : "-" + name);
+  }
+
   private static String formatSuffix(ClusterInfo cluster) {
     long epochNumber = Epochs.getNumber(cluster.getEpoch());
     if (!FeatureLevel.BRANCHES.isActive(cluster)) {

@@ -22,6 +22,7 @@ public final class ClusterSettings {
   private static final String REBALANCE = "cluster.routing.rebalance.enable";
   private static final String TARGET_SHARD_RATE = "cluster.rollover.target_shard_write_rate";
   private static final String MAX_SHARDS = "cluster.max_shards";
+  private static final String UNDELETE_PERIOD = "cluster.undelete.period";
   private static final String FOLLOWER_WRITES = "cluster.follower_writes";
   private static final String AUTO_CREATE = "action.auto_create_index";
   private static final String DESTRUCTIVE_REQUIRES_NAME = "action.destructive_requires_name";
@@ -38,6 +39,7 @@ public final class ClusterSettings {
   private static final Map<String, Settings.Validator> VALIDATORS =
       Map.ofEntries(
           Map.entry(NODE_LEFT_DELAY, Quantities::parseDuration),
+          Map.entry(UNDELETE_PERIOD, Quantities::parseDuration),
           Map.entry(DEFAULT_MAX_STALENESS, Quantities::parseDuration),
           Map.entry(CONCURRENT_RECOVERIES, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(FOLLOWER_WRITES, Settings.requireOneOf("forward", "reject")),
@@ -83,6 +85,12 @@ public final class ClusterSettings {
 
   public static boolean areFollowerWritesForwarded(ClusterInfo cluster) {
     return cluster.getSettingsOrDefault(FOLLOWER_WRITES, "forward").equals("forward");
+  }
+
+  /** Returns for how long a deleted stream or index can be restored. */
+  public static Duration getUndeletePeriod(ClusterInfo cluster) {
+    return Quantities.parseStoredDuration(
+        UNDELETE_PERIOD, cluster.getSettingsOrDefault(UNDELETE_PERIOD, "24h"));
   }
 
   static Duration getNodeLeftDelay(ClusterInfo cluster) {

@@ -29,6 +29,8 @@ public final class Controller {
   private final Rebalancer rebalancer = new Rebalancer();
   private final Lifecycle lifecycle = new Lifecycle();
   private final RunningClock clock = new RunningClock();
+  private final DeletedIndices deletedIndices = new DeletedIndices();
+  private final Restores restores = new Restores();
   private final Retention retention;
   private final RetainedDeletions retainedDeletions;
   private final ShardExpiry shardExpiry;
@@ -139,6 +141,8 @@ public final class Controller {
     update(nowMillis, rebalancer::rebalanceIfDue);
     lifecycle.runIfDue(transaction, nowMillis);
     update(nowMillis, retention::deleteExpiredIndices);
+    update(nowMillis, restores::advanceIfDue);
+    update(nowMillis, deletedIndices::removeExpiredIfDue);
     update(nowMillis, retainedDeletions::releaseIfDue);
     update(nowMillis, shardExpiry::removeExpiredEntries);
   }
@@ -166,8 +170,14 @@ public final class Controller {
       case CREATE_INDEX -> Indices.create(transaction, command.getCreateIndex());
       case AUTO_CREATE -> Streams.autoCreate(transaction, command.getAutoCreate());
       case CREATE_STREAM -> Streams.create(transaction, command.getCreateStream());
-      case DELETE_STREAM -> Streams.delete(transaction, command.getDeleteStream());
-      case DELETE_INDEX -> Indices.delete(transaction, command.getDeleteIndex());
+      case DELETE_STREAM -> {
+        DeletedIndices.recordStream(transaction, command.getDeleteStream(), command.getPurge());
+        Streams.delete(transaction, command.getDeleteStream());
+      }
+      case DELETE_INDEX -> {
+        DeletedIndices.recordIndex(transaction, command.getDeleteIndex(), command.getPurge());
+        Indices.delete(transaction, command.getDeleteIndex());
+      }
       case ROLLOVER -> result.mergeFrom(Streams.rollOver(transaction, command.getRollover()));
       case RECORD_TIME_RANGES ->
           Generations.recordTimeRanges(transaction, command.getRecordTimeRanges());
@@ -204,8 +214,8 @@ public final class Controller {
           MetadataRollbacks.recordOrphans(transaction, command.getRecordOrphanedIndices());
       case ACCEPT_METADATA_ROLLBACK -> MetadataRollbacks.acceptRollback(transaction);
       case ACCEPT_LOSS -> TailSources.acceptLoss(transaction);
-      case SNAPSHOT, KIND_NOT_SET ->
-          throw ConvoyException.illegalArgument("the command has no known kind");
+      case SNAPSHOT -> Restores.applyCommand(transaction, command.getSnapshot());
+      case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");
     }
     if (catalogBudget.isExceeded(command, getState())) {
       RetainedDeletions.releaseAll(transaction);

@@ -110,6 +110,7 @@ public final class Retention {
     } else {
       ExpiredGenerations.recordExpiry(transaction, index);
     }
+    DeletedIndices.recordIndex(transaction, index.getUuid(), /* isPurged= */ false);
     RetainedDeletions.deleteIndex(transaction, index, true);
   }
 

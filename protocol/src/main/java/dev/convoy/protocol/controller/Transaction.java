@@ -8,6 +8,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
@@ -171,7 +172,9 @@ public final class Transaction {
     long uuid;
     do {
       uuid = transform.applyAsLong(random.nextLong());
-    } while (uuid == 0 || state.indices().containsKey(uuid));
+    } while (uuid == 0
+        || state.indices().containsKey(uuid)
+        || state.detachedIndices().containsKey(uuid));
     return uuid;
   }
 
@@ -267,6 +270,20 @@ public final class Transaction {
     // The name of a hidden index belongs to its target.
     if (ClusterState.isVisible(index)) {
       removeOwnedChanges(ChangeKeys.forAlias("", index.getName()));
+    }
+  }
+
+  void putDetachedIndex(DetachedIndex detached) {
+    applyStep(MetadataDelta.newBuilder().addDetachedIndices(detached));
+  }
+
+  /** Does nothing if there is none. Its objects become garbage, unless the catalog lists it. */
+  void removeDetachedIndex(long uuid) {
+    if (state.detachedIndices().containsKey(uuid)) {
+      applyStep(MetadataDelta.newBuilder().addRemovedDetachedIndices(uuid));
+      if (!state.indices().containsKey(uuid)) {
+        MetadataRollbacks.recordDeletion(this, uuid);
+      }
     }
   }
 

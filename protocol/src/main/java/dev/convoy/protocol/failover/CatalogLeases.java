@@ -61,6 +61,8 @@ public final class CatalogLeases {
           SET_DISK_LEVEL,
           STORE ->
           false;
+      case SNAPSHOT ->
+          command.getSnapshot().hasPurgeSnapshot() || command.getSnapshot().hasStartRestore();
       case PUT_MAPPING -> !command.getPutMapping().getDynamic();
       case ROLLOVER -> !command.getRollover().getForRecovery();
       case BATCH ->

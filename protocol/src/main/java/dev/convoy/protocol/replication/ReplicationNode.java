@@ -391,7 +391,8 @@ public final class ReplicationNode {
             new RecoveredCopy(shardId, host.getCopyId(), 0, 0), placement, host, isFoundingVoter);
     // Readers see the copy at once, so its first mark precedes the permission to read it.
     host.getStatus().recordFreshness(freshAtNanos, 0, 0);
-    if (isFoundingVoter) {
+    // A restored shard begins with its stored commit, and is not empty.
+    if (isFoundingVoter && placement.getCommit().getEnd() == 0) {
       host.getStatus().allowReadsFrom(0);
     }
     return copy;

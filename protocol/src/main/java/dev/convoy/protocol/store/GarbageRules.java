@@ -6,8 +6,10 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CommitPin;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.compaction.CompactionPlanner;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,15 +17,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the objects that a committed cluster state proves to be unreachable.
+ * Selects the objects that a committed cluster state proves to be unreachable. Nothing else deletes
+ * an object of a shard.
  *
- * <p>An object is garbage if its generation is not above {@link #getMaxGarbageGeneration} and
- * neither the current commit nor a pinned one refers to it. No later commit or pin can refer to
- * such an object (see {@link UploadPlan}), so a deletion based on an outdated state, or delayed for
- * any time, is safe.
+ * <p>A shard's directory is in use while the state {@link #isDirectoryInUse names the shard}, and
+ * wholly garbage otherwise. In the directory of a placed shard, an object is garbage if its
+ * generation is not above {@link #getMaxGarbageGeneration} and no root refers to it. The roots are
+ * the current commit, the pinned ones, and the one that a deletion of the index has kept.
+ *
+ * <p>Only the current commit becomes another root, no later commit can refer to garbage (see {@link
+ * UploadPlan}), and a restore copies into a new directory. A deletion that is based on an outdated
+ * state, or delayed for any time, is therefore safe.
  */
 public final class GarbageRules {
   /** Reads manifests from the store. */
@@ -59,8 +67,7 @@ public final class GarbageRules {
       reachable.addAll(currentChunks);
       reachable.add(current);
     }
-    for (CommitPin pin : placement.getCommitPinsList()) {
-      ObjectKey pinned = ObjectKey.parse(pin.getCommit().getManifestKey());
+    for (ObjectKey pinned : listOtherRoots(state, placement)) {
       List<ObjectKey> pinnedChunks = manifests.findChunkKeys(pinned);
       // The holder of a damaged manifest has to move to the current commit.
       if (pinnedChunks != null) {
@@ -71,6 +78,26 @@ public final class GarbageRules {
     long maxGeneration = getMaxGarbageGeneration(placement);
     return candidates.stream()
         .filter(key -> key.generation() <= maxGeneration && !reachable.contains(key))
+        .toList();
+  }
+
+  /** Returns whether the shard is placed, can be undeleted or is being restored. */
+  public static boolean isDirectoryInUse(ClusterState state, ShardId shardId) {
+    DetachedIndex detached = state.detachedIndices().get(shardId.indexUuid());
+    return state.shards().containsKey(shardId)
+        || (detached != null && detached.getRestore().getFailure().isEmpty());
+  }
+
+  /** A deleted index can return in a merge, and then shares its directories with its snapshot. */
+  private static List<ObjectKey> listOtherRoots(ClusterState state, ShardPlacement placement) {
+    DetachedIndex deleted = state.detachedIndices().get(placement.getKey().getIndexUuid());
+    return Stream.concat(
+            placement.getCommitPinsList().stream().map(CommitPin::getCommit),
+            Stream.ofNullable(deleted)
+                .map(index -> index.getShards(placement.getKey().getShard()).getCommit()))
+        .map(StoredCommit::getManifestKey)
+        .filter(key -> !key.isEmpty())
+        .map(ObjectKey::parse)
         .toList();
   }
 
@@ -94,7 +121,7 @@ public final class GarbageRules {
   }
 
   /**
-   * Returns the listed objects of the shards that do not exist.
+   * Returns the listed objects of the directories that are not in use.
    *
    * @param state must hold every change that committed before the listing. An older one lacks the
    *     shards that were created meanwhile.
@@ -104,7 +131,7 @@ public final class GarbageRules {
     List<K> garbage = new ArrayList<>();
     keysByShard.forEach(
         (shardId, keys) -> {
-          if (!state.shards().containsKey(shardId)) {
+          if (!isDirectoryInUse(state, shardId)) {
             garbage.addAll(keys);
           }
         });

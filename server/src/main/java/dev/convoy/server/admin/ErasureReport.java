@@ -6,10 +6,14 @@ import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CopyResponse;
 import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
@@ -26,7 +30,16 @@ final class ErasureReport {
             Collectors.groupingBy(CopyReport::shardId, LinkedHashMap::new, Collectors.toList()))
         .values()
         .forEach(copies -> addShardIfPending(state, copies, shards));
-    return Json.MAPPER.createObjectNode().put("pending", !shards.isEmpty()).set("shards", shards);
+    ObjectNode report =
+        Json.MAPPER.createObjectNode().put("pending", !shards.isEmpty()).set("shards", shards);
+    // A document that was deleted after a restore is still in the restored snapshot.
+    Set<Long> sourceUuids =
+        reports.stream()
+            .filter(copy -> copy.status().getLastGarbageEnd() > 0)
+            .map(copy -> ClusterState.getSourceUuid(copy.index()))
+            .collect(Collectors.toSet());
+    addSnapshots(report, state, index -> sourceUuids.contains(ClusterState.getSourceUuid(index)));
+    return report;
   }
 
   /**
@@ -55,11 +68,30 @@ final class ErasureReport {
     boolean isStorePending =
         retainedShards.stream().anyMatch(ShardPlacement::hasCommit)
             || responses.stream().anyMatch(entry -> entry.getValue().getHasDeletedShardObjects());
+    addSnapshots(report, state, _ -> true);
     if (!nodes.isEmpty() || isStorePending) {
       ObjectNode deleted = report.put("pending", true).putObject("deleted_indices");
       nodes.forEach(deleted.put("object_store", isStorePending).putArray("nodes")::add);
     }
     return report;
+  }
+
+  /** Lists the snapshots of deleted indices that hold an index which {@code filter} accepts. */
+  private static void addSnapshots(
+      ObjectNode report, ClusterState state, Predicate<IndexInfo> filter) {
+    List<String> names =
+        state.detachedIndices().values().stream()
+            .filter(
+                detached ->
+                    detached.getRestore().getFailure().isEmpty()
+                        && filter.test(detached.getIndex()))
+            .map(DetachedIndex::getSnapshot)
+            .distinct()
+            .sorted()
+            .toList();
+    if (!names.isEmpty()) {
+      names.forEach(report.put("pending", true).putArray("snapshots")::add);
+    }
   }
 
   private static void addShardIfPending(

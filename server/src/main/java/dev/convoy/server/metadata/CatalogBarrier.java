@@ -121,7 +121,7 @@ public final class CatalogBarrier {
   }
 
   /** Completes once {@code condition} holds, which is checked first on the calling thread. */
-  static CompletableFuture<?> poll(
+  public static CompletableFuture<?> poll(
       BooleanSupplier condition,
       Duration timeout,
       Executor executor,

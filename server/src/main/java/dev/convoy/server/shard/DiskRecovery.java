@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.engine.segment.OtherShardException;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
@@ -59,6 +60,8 @@ final class DiskRecovery implements Closeable {
   /** Every copy that has files or log entries. */
   private final Map<Long, ShardId> shardsByCopyId = new HashMap<>();
 
+  private final Set<Long> reopenedCopyIds = new HashSet<>();
+
   private DiskContents contents;
 
   /** Null while a corrupt log is in place. */
@@ -99,6 +102,7 @@ final class DiskRecovery implements Closeable {
    */
   BootValidator loadCurrentCopies(Function<DiskContents, BootValidator> createValidator)
       throws IOException {
+    reopenRestoredCopies();
     BootValidator validator = createValidator.apply(contents);
     // On a faulty disk, a replay can find other copies than the previous one.
     while (loadedCopyIds.addAll(validator.listCurrentCopyIds()) || flushEvictedRecords(validator)) {
@@ -244,6 +248,22 @@ final class DiskRecovery implements Closeable {
     unreadableCopies.putAll(flusher.getFailures());
   }
 
+  /** The constructor could not know which id the files of a restored shard carry. */
+  private void reopenRestoredCopies() throws IOException {
+    List<RecoveredCopy> restored =
+        flushedCopies.stream()
+            .filter(copy -> !context.getSourceId(copy.getShardId()).equals(copy.getShardId()))
+            .filter(copy -> reopenedCopyIds.add(copy.getCopyId()))
+            .toList();
+    for (RecoveredCopy copy : restored) {
+      unreadableCopies.remove(copy.getCopyId());
+      reopenCopy(copy);
+    }
+    if (!restored.isEmpty()) {
+      contents = replayLog();
+    }
+  }
+
   private boolean isOnlyCopy(RecoveredCopy copy) {
     ClusterState state = context.metadata.getState();
     ShardPlacement placement = state.shards().get(copy.getShardId());
@@ -311,7 +331,10 @@ final class DiskRecovery implements Closeable {
       throw new UnsupportedFormatException(
           "in " + location.path() + ", " + unsupported.getMessage());
     } catch (IOException | RuntimeException | InternalError failure) {
-      LOGGER.error("cannot open the copy in {}", location.path(), failure);
+      if (!(failure instanceof OtherShardException)
+          || reopenedCopyIds.contains(location.copyId())) {
+        LOGGER.error("cannot open the copy in {}", location.path(), failure);
+      }
       unreadableCopies.put(location.copyId(), failure.toString());
       return new RecoveredCopy(
           location.shardId(), location.copyId(), index == null ? 0 : index.getFlushedEnd(), 0);

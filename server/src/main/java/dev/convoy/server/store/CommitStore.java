@@ -4,6 +4,8 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.snapshot.Restore;
+import dev.convoy.protocol.store.ObjectKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,6 +39,12 @@ public interface CommitStore {
       String remoteCluster,
       StoredCommit commit,
       HighWaterMarks requiredMarks);
+
+  /**
+   * Copies a snapshot's commit into the directory of a restored shard, and returns the key of its
+   * manifest. Fails without retrying; another call resumes.
+   */
+  CompletableFuture<ObjectKey> copyCommit(Restore.CopyTask task);
 
   /** Like {@link #download}, for the sealed files alone. */
   CompletableFuture<StoredCommit> downloadSealedFiles(ShardId shardId, Path directory);

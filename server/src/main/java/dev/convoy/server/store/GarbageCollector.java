@@ -74,7 +74,7 @@ record GarbageCollector(StoreControl control, CommitRepository repository) {
             .map(SHARD_DIRECTORY::matcher)
             .filter(Matcher::matches)
             .map(matcher -> ShardId.parse(matcher.group(1)))
-            .filter(shardId -> !state.shards().containsKey(shardId))
+            .filter(shardId -> !GarbageRules.isDirectoryInUse(state, shardId))
             .toList();
     Set<Long> orphans = recordOrphans(state, unknownShards);
     collectDeletedShards(

@@ -14,6 +14,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
+import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.protocol.store.StoreOwnership;
@@ -143,6 +144,13 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   public CompletableFuture<StoredCommit> downloadSealedFiles(ShardId shardId, Path directory) {
     return downloadFiles(
         shardId, directory, file -> SegmentFiles.getCompactionEnd(file.getName()) > 0);
+  }
+
+  @Override
+  public CompletableFuture<ObjectKey> copyCommit(Restore.CopyTask task) {
+    // A leader imports little, so restores share the memory of imports.
+    var copier = new CommitCopier(localRepository, localRepository, importPool);
+    return startOperation(() -> copier.copyCommit(task, () -> task.isPending(control.getState())));
   }
 
   @Override
@@ -462,8 +470,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     return repository;
   }
 
-  private CompletableFuture<StoredCommit> startOperation(Callable<StoredCommit> operation) {
-    CompletableFuture<StoredCommit> result = new CompletableFuture<>();
+  private <T> CompletableFuture<T> startOperation(Callable<T> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
     try {
       Future<?> task =
           executor.submit(

@@ -94,7 +94,7 @@ final class StoreMaintenance implements MetadataService.Listener {
   @Override
   public synchronized void onStateChanged(ClusterState state, MetadataDelta delta) {
     planner.trackChanges(state, delta);
-    if (delta.getRemovedShardsCount() > 0) {
+    if (MaintenancePlanner.mayReleaseDirectory(delta)) {
       lastRemovalVersion = state.version();
       store.setSweepPending(true);
       delta.getRemovedShardsList().forEach(key -> store.forgetAttempts(ShardId.fromKey(key)));
@@ -143,7 +143,12 @@ final class StoreMaintenance implements MetadataService.Listener {
 
   private synchronized void trackInitialState() {
     ClusterState state = control.getState();
-    onStateChanged(state, MetadataDelta.newBuilder().addAllShards(state.shards().values()).build());
+    onStateChanged(
+        state,
+        MetadataDelta.newBuilder()
+            .addAllShards(state.shards().values())
+            .addAllDetachedIndices(state.detachedIndices().values())
+            .build());
   }
 
   /** After a failed repair the damage stays reported, so another one starts. */

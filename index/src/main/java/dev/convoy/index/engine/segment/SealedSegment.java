@@ -45,18 +45,11 @@ public final class SealedSegment implements ColumnSet {
     this.name = name;
     this.file = file;
     summary = SealedSummary.readFrom(file.readHeader(SealedSections.SUMMARY, UNNAMED));
-    if (!summary.shardId().equals(shardId)
-        || summary.firstSeqNo() != name.firstSeqNo()
-        || summary.end() != name.end()) {
+    OtherShardException.checkShard(name, shardId, summary.shardId());
+    if (summary.firstSeqNo() != name.firstSeqNo() || summary.end() != name.end()) {
       throw file.createError(
-          "expected [%d, %d) of shard %s, found [%d, %d) of shard %s"
-              .formatted(
-                  name.firstSeqNo(),
-                  name.end(),
-                  shardId,
-                  summary.firstSeqNo(),
-                  summary.end(),
-                  summary.shardId()));
+          "expected [%d, %d), found [%d, %d)"
+              .formatted(name.firstSeqNo(), name.end(), summary.firstSeqNo(), summary.end()));
     }
     if (summary.documentCount() > name.end() - name.firstSeqNo()) {
       throw file.createError(summary.documentCount() + " documents exceed its sequence numbers");

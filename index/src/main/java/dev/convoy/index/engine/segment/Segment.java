@@ -73,12 +73,11 @@ public final class Segment implements ColumnSet {
     ShardId shardId = metadata.readShardId();
     requiredEnd = metadata.readVarLong();
     history = HistoryFormat.read(input, metadata);
-    if (!shardId.equals(expectedShardId)
-        || history.firstSeqNo() != name.firstSeqNo()
-        || history.end() != name.end()) {
+    OtherShardException.checkShard(name, expectedShardId, shardId);
+    if (history.firstSeqNo() != name.firstSeqNo() || history.end() != name.end()) {
       throw new CorruptDataException(
-          "%s of shard %s holds [%d, %d) of shard %s"
-              .formatted(name, expectedShardId, history.firstSeqNo(), history.end(), shardId));
+          "%s of shard %s holds [%d, %d)"
+              .formatted(name, expectedShardId, history.firstSeqNo(), history.end()));
     }
     // Thousands of segments have the same mapping and field names.
     mapping =

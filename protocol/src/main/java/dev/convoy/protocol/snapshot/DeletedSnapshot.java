@@ -1,0 +1,145 @@
+package dev.convoy.protocol.snapshot;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The indices that one deletion has removed: a plain index, one generation or a whole stream.
+ *
+ * @param indices oldest first, and never empty
+ */
+public record DeletedSnapshot(List<DetachedIndex> indices) {
+  /** The name under which the REST API lists these snapshots. */
+  public static final String REPOSITORY = "deleted";
+
+  /** As in Elasticsearch. */
+  public enum State {
+    /** Some primary has yet to store its last writes. */
+    IN_PROGRESS,
+    SUCCESS,
+    /** The snapshot may lack acknowledged writes, and will not get them. */
+    PARTIAL
+  }
+
+  /** Returns the snapshots by name. Scans all detached indices. */
+  public static Map<String, DeletedSnapshot> listSnapshots(ClusterState state) {
+    return state.detachedIndices().values().stream()
+        .filter(DetachedIndex::hasDeletion)
+        .sorted(Comparator.comparingInt(DetachedIndex::getPosition))
+        .collect(
+            Collectors.groupingBy(
+                DetachedIndex::getSnapshot,
+                TreeMap::new,
+                Collectors.collectingAndThen(Collectors.toList(), DeletedSnapshot::new)));
+  }
+
+  /**
+   * Returns the snapshot {@code name}, or else the only one of the stream or index {@code name}.
+   */
+  public static DeletedSnapshot resolveName(ClusterState state, String name) {
+    Map<String, DeletedSnapshot> snapshots = listSnapshots(state);
+    DeletedSnapshot exact = snapshots.get(name);
+    List<DeletedSnapshot> matches =
+        exact != null
+            ? List.of(exact)
+            : snapshots.values().stream()
+                .filter(snapshot -> snapshot.getDeletedName().equals(name))
+                .toList();
+    if (matches.isEmpty()) {
+      throw createMissingError(name);
+    }
+    if (matches.size() > 1) {
+      throw ConvoyException.illegalArgument(
+          "[%s] was deleted %d times; name one of the snapshots %s"
+              .formatted(
+                  name, matches.size(), matches.stream().map(DeletedSnapshot::getName).toList()));
+    }
+    return matches.getFirst();
+  }
+
+  public static ConvoyException createMissingError(String name) {
+    return new ConvoyException(
+        ErrorCode.SNAPSHOT_MISSING,
+        "[%s:%s] is missing; only the cluster that led at a deletion has its snapshot"
+            .formatted(REPOSITORY, name));
+  }
+
+  /** Returns the name of a snapshot of {@code deletedName}, whose last index has {@code uuid}. */
+  public static String formatName(String deletedName, long uuid) {
+    return deletedName + "-" + ShardId.formatUuid(uuid);
+  }
+
+  /** Returns whether index {@code uuid} has a snapshot that lacks a shard's final commit. */
+  public static boolean lacksFinalCommit(ClusterState state, long uuid) {
+    DetachedIndex detached = state.detachedIndices().get(uuid);
+    return detached != null
+        && detached.hasDeletion()
+        && !detached.getShardsList().stream().allMatch(DetachedIndex.Shard::getIsFinal);
+  }
+
+  /** Returns whether the copies of the deleted index {@code uuid} still have to be stored. */
+  public static boolean awaitsUpload(ClusterState state, long uuid) {
+    IndexInfo retained = state.indices().get(uuid);
+    return retained != null && ClusterState.isDeleted(retained) && lacksFinalCommit(state, uuid);
+  }
+
+  /** Returns the shards of which {@code nodeName} must store and report the final commit. */
+  public static List<ShardPlacement> listDueUploads(ClusterState state, String nodeName) {
+    List<ShardPlacement> due = new ArrayList<>();
+    state
+        .detachedIndices()
+        .forEach(
+            (uuid, detached) -> {
+              for (int shard = 0; shard < detached.getShardsCount(); shard++) {
+                ShardPlacement placement = state.shards().get(new ShardId(uuid, shard));
+                if (placement != null
+                    && placement.getPrimary().equals(nodeName)
+                    && !detached.getShards(shard).getIsFinal()
+                    && awaitsUpload(state, uuid)) {
+                  due.add(placement);
+                }
+              }
+            });
+    return due;
+  }
+
+  public String getName() {
+    return indices.getFirst().getSnapshot();
+  }
+
+  /** Returns the name of the stream, generation or plain index that was deleted. */
+  public String getDeletedName() {
+    return getName().substring(0, getName().lastIndexOf('-'));
+  }
+
+  /** Returns the stream or plain index that a restore creates, unless it renames it. */
+  public String getTargetName() {
+    return ClusterState.getAccessName(indices.getFirst().getIndex());
+  }
+
+  public State getState(ClusterState state) {
+    if (indices.stream().anyMatch(index -> awaitsUpload(state, index.getIndex().getUuid()))) {
+      return State.IN_PROGRESS;
+    }
+    // A generation that returned in a merge and was deleted again belongs to the later snapshot.
+    return indices.size() < indices.getFirst().getIndexCount()
+            || indices.stream()
+                .anyMatch(
+                    index ->
+                        index.getDeletion().getWasIncomplete()
+                            || lacksFinalCommit(state, index.getIndex().getUuid()))
+        ? State.PARTIAL
+        : State.SUCCESS;
+  }
+}

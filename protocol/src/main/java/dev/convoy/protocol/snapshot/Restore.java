@@ -1,0 +1,129 @@
+package dev.convoy.protocol.snapshot;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.FailRestore;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.SnapshotCommand;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.store.ObjectKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A restore of one stream or index that is running or has failed. A finished one leaves no record.
+ *
+ * @param indices oldest first, and never empty
+ */
+public record Restore(List<DetachedIndex> indices) {
+  /**
+   * The copy of one shard's commit into its new directory. Its keys depend on nothing but the task,
+   * so any node may repeat or continue it at any time.
+   *
+   * @param source the commit in the snapshot
+   */
+  public record CopyTask(
+      long restoreId, ShardId shardId, StoredCommit source, String directory, long generation) {
+    public ObjectKey createKey(String contentHash) {
+      return new ObjectKey(directory, generation, contentHash);
+    }
+
+    /** Returns false once further objects would be garbage. */
+    public boolean isPending(ClusterState state) {
+      DetachedIndex target = state.detachedIndices().get(shardId.indexUuid());
+      return target != null && isRunning(target) && !target.getShards(shardId.shard()).getIsFinal();
+    }
+
+    public SnapshotCommand.Builder createReport(ObjectKey manifestKey) {
+      SnapshotCommand.Builder command = SnapshotCommand.newBuilder();
+      command
+          .getRecordRestoredCommitsBuilder()
+          .addShardsBuilder()
+          .setKey(shardId.toKey())
+          .setManifestKey(manifestKey.toString());
+      return command;
+    }
+  }
+
+  /** Returns the restores by id. Scans all detached indices. */
+  public static Map<Long, Restore> listRestores(ClusterState state) {
+    return state.detachedIndices().values().stream()
+        .filter(DetachedIndex::hasRestore)
+        .sorted(Comparator.comparingInt(DetachedIndex::getPosition))
+        .collect(
+            Collectors.groupingBy(
+                index -> index.getRestore().getId(),
+                TreeMap::new,
+                Collectors.collectingAndThen(Collectors.toList(), Restore::new)));
+  }
+
+  /** Returns whether {@code detached} belongs to a restore that may still publish it. */
+  public static boolean isRunning(DetachedIndex detached) {
+    return detached.hasRestore() && detached.getRestore().getFailure().isEmpty();
+  }
+
+  /** Returns the share of {@code nodeName}. The live nodes with a store divide the shards. */
+  public static List<CopyTask> listTasks(ClusterState state, String nodeName) {
+    List<String> workers =
+        state.nodes().values().stream()
+            .filter(node -> node.getAlive() && node.getHasObjectStore())
+            .map(NodeInfo::getName)
+            .toList();
+    int ownRank = workers.indexOf(nodeName);
+    List<CopyTask> tasks = new ArrayList<>();
+    for (DetachedIndex target : state.detachedIndices().values()) {
+      for (int shard = 0;
+          ownRank >= 0 && isRunning(target) && shard < target.getShardsCount();
+          shard++) {
+        var shardId = new ShardId(target.getIndex().getUuid(), shard);
+        if (!target.getShards(shard).getIsFinal()
+            && Math.floorMod(shardId.indexUuid() + shard, workers.size()) == ownRank) {
+          tasks.add(
+              new CopyTask(
+                  target.getRestore().getId(),
+                  shardId,
+                  target.getShards(shard).getCommit(),
+                  ObjectKey.formatShardDirectory(state.cluster(), shardId),
+                  target.getRestore().getGeneration()));
+        }
+      }
+    }
+    return tasks;
+  }
+
+  public static SnapshotCommand.Builder createFailureCommand(long id, String reason) {
+    return SnapshotCommand.newBuilder()
+        .setFailRestore(FailRestore.newBuilder().setId(id).setReason(reason));
+  }
+
+  public long getId() {
+    return indices.getFirst().getRestore().getId();
+  }
+
+  public String getSnapshotName() {
+    return indices.getFirst().getSnapshot();
+  }
+
+  public String getTargetName() {
+    return ClusterState.getAccessName(indices.getFirst().getIndex());
+  }
+
+  public boolean isRunning() {
+    return isRunning(indices.getFirst());
+  }
+
+  /** Returns why the restore has failed, or an empty string. */
+  public String getFailure() {
+    return indices.getFirst().getRestore().getFailure();
+  }
+
+  public Stream<DetachedIndex.Shard> streamShards() {
+    return indices.stream().flatMap(index -> index.getShardsList().stream());
+  }
+}

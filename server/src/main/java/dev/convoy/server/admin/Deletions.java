@@ -1,0 +1,90 @@
+package dev.convoy.server.admin;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.Command;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.metadata.CatalogBarrier;
+import dev.convoy.server.metadata.CommandBatches;
+import dev.convoy.server.metadata.MetadataService;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Runs a user's deletion of streams or indices. */
+final class Deletions {
+  static final String PURGE_PARAMETER = "purge";
+
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(10);
+
+  private Deletions() {}
+
+  /**
+   * Answers once an undelete would return every acknowledged write, or else lists the snapshots of
+   * which that is not true. The deletion has taken effect either way.
+   *
+   * @param commandsByUuid the deletions, by the UUID of the index or of the stream's write index
+   */
+  static CompletableFuture<RestResponse> submitDeletions(
+      MetadataService metadata, RestRequest request, Map<Long, Command.Builder> commandsByUuid) {
+    boolean isPurged = request.getBoolean(PURGE_PARAMETER, false);
+    List<Command> commands =
+        commandsByUuid.values().stream()
+            .map(command -> command.setPurge(isPurged).build())
+            .toList();
+    return CommandBatches.submitAll(metadata, commands)
+        .thenCompose(
+            _ -> {
+              List<DeletedSnapshot> snapshots =
+                  listSnapshots(metadata.getState(), commandsByUuid.keySet());
+              return waitForUploads(metadata, request, snapshots)
+                  .thenApply(_ -> formatResponse(metadata.getState(), commandsByUuid.keySet()));
+            });
+  }
+
+  /** Completes once no snapshot is in progress, or after a timeout. */
+  static CompletableFuture<?> waitForUploads(
+      MetadataService metadata, RestRequest request, List<DeletedSnapshot> snapshots) {
+    return CatalogBarrier.poll(
+            () ->
+                snapshots.stream()
+                    .noneMatch(
+                        snapshot ->
+                            snapshot.getState(metadata.getState())
+                                == DeletedSnapshot.State.IN_PROGRESS),
+            UPLOAD_TIMEOUT,
+            request.executor(),
+            () -> ConvoyException.shardUnavailable("the upload has not finished"))
+        .handle((_, _) -> true);
+  }
+
+  private static List<DeletedSnapshot> listSnapshots(ClusterState state, Set<Long> uuids) {
+    return DeletedSnapshot.listSnapshots(state).values().stream()
+        .filter(
+            snapshot ->
+                snapshot.indices().stream()
+                    .anyMatch(index -> uuids.contains(index.getIndex().getUuid())))
+        .toList();
+  }
+
+  private static RestResponse formatResponse(ClusterState state, Set<Long> uuids) {
+    ObjectNode response = Json.MAPPER.createObjectNode().put("acknowledged", true);
+    for (DeletedSnapshot snapshot : listSnapshots(state, uuids)) {
+      DeletedSnapshot.State snapshotState = snapshot.getState(state);
+      if (snapshotState != DeletedSnapshot.State.SUCCESS) {
+        response
+            .withArrayProperty("incomplete_snapshots")
+            .addObject()
+            .put("snapshot", snapshot.getName())
+            .put("state", snapshotState.name());
+      }
+    }
+    return RestResponse.ofJson(response);
+  }
+}

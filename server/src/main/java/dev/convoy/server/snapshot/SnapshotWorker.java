@@ -1,0 +1,129 @@
+package dev.convoy.server.snapshot;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.SnapshotCommand;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import dev.convoy.protocol.snapshot.Restore;
+import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.store.CommitStore;
+import dev.convoy.server.store.DamagedObjectException;
+import java.io.Closeable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Collectors;
+
+/** Stores the last writes of deleted shards, and copies this node's share of each restore. */
+public final class SnapshotWorker implements Closeable {
+  private static final int MAX_CONCURRENT_UPLOADS = 32;
+  private static final int MAX_CONCURRENT_COPIES = 16;
+
+  private final MetadataService metadata;
+  private final ShardService shards;
+  private final CommitStore store;
+  private final ScheduledExecutorService thread;
+
+  public SnapshotWorker(
+      String nodeName,
+      MetadataService metadata,
+      ShardService shards,
+      CommitStore store,
+      NodeExecutors executors) {
+    this.metadata = metadata;
+    this.shards = shards;
+    this.store = store;
+    thread = executors.createScheduler("snapshots");
+    var uploads =
+        new ShardJobs<ShardPlacement>(
+            thread,
+            MAX_CONCURRENT_UPLOADS,
+            () ->
+                DeletedSnapshot.listDueUploads(metadata.getState(), nodeName).stream()
+                    .collect(
+                        Collectors.toMap(shard -> ShardId.fromKey(shard.getKey()), shard -> shard)),
+            this::storeFinalCommit);
+    var copies =
+        new ShardJobs<Restore.CopyTask>(
+            thread,
+            MAX_CONCURRENT_COPIES,
+            () ->
+                Restore.listTasks(metadata.getState(), nodeName).stream()
+                    .collect(Collectors.toMap(Restore.CopyTask::shardId, task -> task)),
+            this::copyCommit);
+    metadata.addListener(
+        (state, delta) -> {
+          if (delta.getDetachedIndicesCount() > 0
+              || (delta.getNodesCount() + delta.getRemovedNodesCount() > 0
+                  && !state.detachedIndices().isEmpty())
+              || delta.getShardsList().stream()
+                  .anyMatch(
+                      shard ->
+                          state.detachedIndices().containsKey(shard.getKey().getIndexUuid()))) {
+            uploads.requestPass();
+            copies.requestPass();
+          }
+        });
+    uploads.requestPass();
+    copies.requestPass();
+  }
+
+  @Override
+  public void close() {
+    thread.shutdown();
+  }
+
+  private CompletableFuture<?> storeFinalCommit(ShardPlacement placement) {
+    ShardId shardId = ShardId.fromKey(placement.getKey());
+    ShardService.LocalCopy copy = shards.findCopy(shardId);
+    if (copy == null || !copy.isSettledPrimary(placement.getTerm())) {
+      throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no active primary");
+    }
+    long end = copy.getIndex().getAppliedEnd();
+    SnapshotCommand.Builder report = SnapshotCommand.newBuilder();
+    report
+        .getRecordFinalEndsBuilder()
+        .addShardsBuilder()
+        .setKey(placement.getKey())
+        .setTerm(placement.getTerm())
+        .setEnd(end);
+    // A flush also succeeds if its upload fails.
+    return copy.flush()
+        .thenCompose(
+            _ -> {
+              ShardPlacement current =
+                  metadata.getState().shards().getOrDefault(shardId, placement);
+              if (current.getCommit().getEnd() < end || current.getDamagedObjectsCount() > 0) {
+                throw ConvoyException.shardUnavailable(
+                    "the upload of shard [" + shardId + "] has failed");
+              }
+              return submitCommand(report);
+            });
+  }
+
+  /** Only damage to the snapshot ends a restore. An outage of the store passes. */
+  private CompletableFuture<?> copyCommit(Restore.CopyTask task) {
+    return store
+        .copyCommit(task)
+        .thenApply(task::createReport)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof CorruptDataException damage
+                        && (!(damage instanceof DamagedObjectException)
+                            || DamagedObjectException.isProvenCauseOf(damage))
+                    ? CompletableFuture.completedFuture(
+                        Restore.createFailureCommand(
+                            task.restoreId(), String.valueOf(damage.getMessage())))
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(this::submitCommand);
+  }
+
+  private CompletableFuture<CommandResult> submitCommand(SnapshotCommand.Builder command) {
+    return metadata.submit(Command.newBuilder().setSnapshot(command).build());
+  }
+}
