@@ -1,6 +1,6 @@
 # overlap-1: after a deletion, a group stores a second unfollowed copy's stale version over a newer one
 
-Status: open
+Status: fixed
 
 - **Found by** the simulator, with seed 961 of `--local` at fa8abcc8. A model tester reproduced it on real processes from a summary of that trace. Kind: wrong answer.
   034bf420 passes the script.
@@ -10,6 +10,7 @@ Status: open
 - **How it shows.** The deleted index's version replaces the first follower's acknowledged put, which is then only in `convoy-conflicts`. Without the deletion, the put stays.
 - **Cause.** `TailImport.joinPage` tells a joiner's own writes from replicated ones by the target's marks. After the deletion those come from the first copy alone, so
   `PageJoin.planNewWrite` stores the leader's later version as a new write.
-- **No fix was tried.** Skipping a replicated version wherever the id has a record would also keep an older version from the first copy. That copy's documents are new writes
+- **Rejected.** Skipping a replicated version wherever the id has a record would also keep an older version from the first copy. That copy's documents are new writes
   by then, and no longer have the origins that would order the two.
+- **Fix.** A cluster with an unfollowed index gets 400 for `PUT /_failover/group` (`GroupAdmissionTest`), so no such copy becomes new writes. Its user copies the documents and deletes the index first.
 - **Script.** `system-tests/cases/catalog/overlap_1_second_unfollowed_copy_stores_stale_version.py`

@@ -1,4 +1,6 @@
 """Helpers of the cases that promote home, east and west in turn, without a group."""
+import json
+
 from _local_indices import put_documents, wait_for_count
 
 from common import call_api, send_request, wait_until
@@ -34,6 +36,23 @@ def promote_region(port):
 def unfollow_index(port, index):
     """Retries the 503 that a pending merge causes."""
     wait_until(lambda: send_request(port, "POST", f"/{index}/_ccr/unfollow")[0] == 200, 30, f"port {port} unfollows {index}")
+
+
+def enter_group_after_copying(port: int, index: str, copy_name: str) -> bool:
+    """Puts the group on a follower, and returns whether that got 400 for the unfollowed index.
+
+    If so, it writes the documents to the leader's copy_name, deletes the index and puts the group again.
+    """
+    status, response = send_request(port, "PUT", "/_failover/group", {"clusters": list(REGIONS)})
+    if status != 400 or index not in json.dumps(response):
+        return False
+    call_api(port, "POST", f"/{index}/_refresh")
+    hits = call_api(port, "GET", f"/{index}/_search?size=1000")["hits"]["hits"]
+    for hit in hits:
+        call_api(port, "PUT", f"/{copy_name}/_doc/{hit['_id']}", hit["_source"])
+    call_api(port, "DELETE", f"/{index}")
+    call_api(port, "PUT", "/_failover/group", {"clusters": list(REGIONS)})
+    return True
 
 
 def delete_absent_ids(port, index, ids):

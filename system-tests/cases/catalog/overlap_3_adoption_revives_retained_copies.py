@@ -2,12 +2,12 @@
 
 Promise: A deleted index's documents stay deleted. A group adopts only the documents that the joiner holds.
 Steps: east unfollows home's `orders`, deletes id 1 and writes id 100. Home writes id 50. While west is cut off, home's policy deletes `orders`.
-Then east joins a group with home.
-Expected: `orders` has the documents of east's copy. Actual: it also has ids 1 and 50.
+Then east joins a group with home, after copying and deleting its index if the group refuses it.
+Expected: `orders*` has the documents of east's copy. Actual: it also has ids 1 and 50.
 --control leaves west connected.
 """
 from _local_indices import IS_CONTROL, put_documents, put_policy, wait_for_count
-from _three_regions import REGIONS, follow_without_group, unfollow_index
+from _three_regions import REGIONS, enter_group_after_copying, follow_without_group, unfollow_index
 
 from common import call_api, send_request, wait_until
 from faults import run_fault_scenario
@@ -34,8 +34,8 @@ def check_documents(cluster):
     wait_until(lambda: send_request(home, "GET", "/orders")[0] == 404, 60, "home's policy deletes orders")
     if IS_CONTROL:
         wait_until(lambda: not call_api(home, "GET", "/_erasure")["pending"], 60, "home has erased its copies")
-    for port in (home, east):
-        call_api(port, "PUT", "/_failover/group", {"clusters": list(REGIONS)})
+    call_api(home, "PUT", "/_failover/group", {"clusters": list(REGIONS)})
+    enter_group_after_copying(east, "orders", "orders-copy")
     wait_until(lambda: expected <= list_markers(home), 60, "home has east's documents")
     actual = list_markers(home)
     return actual != expected, f"orders* has {sorted(actual)}"

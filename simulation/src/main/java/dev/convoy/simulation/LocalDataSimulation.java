@@ -4,7 +4,6 @@ import static dev.convoy.simulation.Scheduler.SECOND;
 
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
-import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.replication.ReplicationSettings;
@@ -92,9 +91,8 @@ public final class LocalDataSimulation {
   private boolean tryUnite(Region region, boolean formsGroup) {
     ClusterInfo cluster = region.getState().cluster();
     if (formsGroup) {
-      region.submitCommand(
-          Command.newBuilder()
-              .setSetFailoverGroup(FailoverGroup.newBuilder().addAllClusters(World.REGION_NAMES)));
+      ControllerProcess process = region.getController();
+      process.loop.execute(() -> process.submitTask(() -> workload.enterGroup(process)));
       return Leadership.hasGroup(cluster);
     }
     if (Leadership.isLeader(cluster)) {

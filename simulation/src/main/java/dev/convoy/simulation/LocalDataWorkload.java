@@ -9,6 +9,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Rollover;
 import java.util.List;
@@ -45,6 +46,28 @@ final class LocalDataWorkload {
 
   void scheduleOperations() {
     CatalogWorkload.scheduleTasks(world, () -> isActive, this::runOperations);
+  }
+
+  /** Puts the group. If it is refused, deletes the unfollowed indices, as the error asks. */
+  void enterGroup(ControllerProcess process) {
+    Command putGroup =
+        Command.newBuilder()
+            .setSetFailoverGroup(FailoverGroup.newBuilder().addAllClusters(World.REGION_NAMES))
+            .build();
+    try {
+      process.controller.execute(putGroup, process.loop.getWallTimeMillis());
+    } catch (ConvoyException refusal) {
+      world.countEvent("refused groups");
+      for (IndexInfo index : process.controller.getState().indicesByName().values()) {
+        if (!index.hasFollow() && index.getUnfollowIdsCount() > 0) {
+          runCommand(
+              process,
+              index.getStream().isEmpty()
+                  ? Command.newBuilder().setDeleteIndex(index.getUuid()).build()
+                  : Command.newBuilder().setDeleteStream(index.getStream()).build());
+        }
+      }
+    }
   }
 
   private void runOperations(ControllerProcess process) {

@@ -1,0 +1,54 @@
+# Index identity: what was removed, and what cannot be fixed
+
+Unfollowed, local and merged indices caused 72 of the first 432 bugs, and `bin/simulate --local` still failed 5 of 1,500 fresh seeds, two of them with a lost write.
+Each earlier fix had added a case. This entry records the rules that remove states instead, and the caveats for which we found no fix.
+
+## Rules
+
+| Rule | Removes | Cost |
+|---|---|---|
+| A cluster with an unfollowed index cannot enter a failover group (`GroupAdmission`) | A copy whose replicated versions become new writes: [twins-2](bugs/twins-2-released-index-repeats-merged-documents.md), [overlap-1](bugs/overlap-1-second-unfollowed-copy-stores-stale-version.md) and seed 90000140 | Its user copies the documents and deletes the index first |
+| Indices that a member has under two names are never merged | [identity-1](bugs/identity-1-merge-of-separate-indices-loses-write.md) | Users search `NAME*` |
+| Nor are indices that a leader whose loss was accepted could have deleted | [seeds-2](bugs/seeds-2-deletion-after-accepted-loss-misses-joined-index.md) | The same |
+| Every deleted index is retained in one form, outside its stream and its merge | [horizon-1](bugs/horizon-1-deleted-generation-loses-tail.md) | Disk, until the followers have mirrored the deletion |
+| A restricted follower discards a tail only on its own operator's request | [identity-2](bugs/identity-2-restricted-follower-discards-only-copy.md) | One more call, on each such follower that has a tail |
+
+Rejected: a new UUID for an unfollowed copy. It would have avoided about 35 bugs, but segments, generated ids, tokens and object keys contain the UUID, and the copies of released
+versions would still need today's code.
+
+The code that offers an unfollowed index to a group stays, because a group that an earlier release formed may not have finished that. It also still serves a cluster that has
+unfollowed everything, leads itself as the first member of a new group, and only then learns of an earlier catalog. Refusing that cluster would also refuse every migration by unfollowing.
+
+## A retained deletion ends after 12 hours, or on a full disk
+
+A leader that is cut off deletes an index, by request or by its policy. Its successor writes in that index or extends its policy, so the index stays. If the former leader has
+removed its copies before the two meet, the index lacks the writes that had not been replicated.
+
+The former leader gets the same messages, none, whether its follower is dead or has taken over. In the first case it must erase the data in a bounded time, because
+erasure and retention are promises too, and it must free the disk, because it is the only cluster that takes writes. In the second it would have to keep the data until a partition of unknown length ends.
+No rule satisfies both. The successor cannot help: it has acknowledged its write before it can hear of the deletion, and refusing writes until then would end failover.
+
+| Option | Why not |
+|---|---|
+| Keep the copies until `accept_loss` | A dark follower then stops erasure without a bound, and a full disk stops the leader's writes although its user has deleted data to prevent that |
+| Delete the successor's index too | It loses writes that were acknowledged after the deletion, and that nobody asked to delete |
+| Move the tail to the object store | It frees the disk, but erases nothing, and the store may be down in the same outage |
+
+So the only writes that can be missing are those whose deletion their own leader acknowledged. `index.retention_lease.period` sets the time.
+
+The copies are also released when their leader merges a catalog or begins an epoch. That is not impossible to fix: the merge would have to treat a retained index as absent, and yet keep its files if a member offers the same UUID.
+It was not built. It needs a third cluster that reports, or a restore, between the deletion and the return of the successor.
+
+## Two clusters both acknowledge after a promotion
+
+With two clusters, the follower cannot tell a dead leader from a failed link, and the leader cannot tell a dead follower from one that was promoted. If the leader stopped
+whenever it lost the follower, the second region would halve its availability. If the follower waited for the leader's consent, it could never replace a dead one. Only a third party
+breaks the symmetry. The object stores cannot be that party, because each belongs to one of the two regions, and writes must continue while a store is down.
+
+The third party that Convoy has is a third member of a [failover group](../docs/failover.md). Without one, no write is lost: the old leader's reads are `incomplete` within the read lease, and its
+writes are merged as a tail.
+
+## A cluster that has not joined answers as complete
+
+A cluster that was never told to follow, or was restored to before it was, has exactly the state of a cluster that stands alone, and no message distinguishes the two.
+Reporting `incomplete` there would make every single cluster incomplete for ever. From the request that tells it to follow, it no longer leads, and its catalog has no freshness until the leader has vouched for it.
