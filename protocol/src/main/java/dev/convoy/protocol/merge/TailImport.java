@@ -143,8 +143,50 @@ final class TailImport {
       host.submitCommand(
           task.createReport(ShardReport.newBuilder().setObservedIncarnation(holderIncarnation)),
           fetchNext);
-    } else if (!page.getRecords().isEmpty()) {
-      prepareCatalog(page, () -> fastForward(page, fetchNext));
+    } else if (mayHavePulledSinceRequest()) {
+      // The empty step waits until this primary has applied what the holder can have pulled.
+      host.runOnWriter(
+          task.shardId(),
+          task.term(),
+          _ -> true,
+          _ -> mergePage(hasHolderLog(page) ? dropOperations(page) : page, next));
+    } else {
+      mergePage(page, next);
+    }
+  }
+
+  /** A holder that still follows can pull past the lineage of the request before it answers. */
+  private boolean mayHavePulledSinceRequest() {
+    return !task.isFromOtherIndex()
+        && !storesNewWrites()
+        && holder.getLastBranch().epoch() == task.epoch()
+        && holder.getEnd() > LogLineage.parse(request.getLineage().toByteArray()).getEnd();
+  }
+
+  /** Returns whether the holder's log is a prefix of the primary's current one. */
+  private boolean hasHolderLog(TailResponse page) throws IOException {
+    ShardContents primary = openPrimary();
+    long digest =
+        page.getRecords().isEmpty()
+            ? page.getScannedDigest()
+            : parseRecords(page).extendDigest(page.getFork().getDigest());
+    return primary.getLineage().findFork(holder) == holder.getEnd()
+        && page.getScannedEnd() > 0
+        && primary.hasPrefix(page.getScannedEnd(), digest);
+  }
+
+  private static TailResponse dropOperations(TailResponse page) {
+    return TailResponse.newBuilder().setFork(page.getFork()).build();
+  }
+
+  private static RecordBatch parseRecords(TailResponse page) {
+    int operationCount = Math.toIntExact(page.getScannedEnd() - page.getFirstSeqNo());
+    return new RecordBatch(page.getFirstSeqNo(), operationCount, page.getRecords().toByteArray());
+  }
+
+  private void mergePage(TailResponse page, MergeHost.Continuation next) throws IOException {
+    if (!page.getRecords().isEmpty()) {
+      prepareCatalog(page, () -> fastForward(page, () -> importTail(next)));
     } else if (page.hasMarks()) {
       prepareCatalog(page, () -> joinPage(page, next));
     } else if (hasOwnTail()) {
@@ -175,9 +217,7 @@ final class TailImport {
       // A holder of the first release sends its records for a forked log too.
       throw createUpgradeError();
     }
-    int operationCount = Math.toIntExact(page.getScannedEnd() - page.getFirstSeqNo());
-    var records =
-        new RecordBatch(page.getFirstSeqNo(), operationCount, page.getRecords().toByteArray());
+    RecordBatch records = parseRecords(page);
     boolean keepsOrigins = !storesNewWrites();
     host.runOnWriter(
         task.shardId(),
