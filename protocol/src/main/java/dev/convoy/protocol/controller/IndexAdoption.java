@@ -475,6 +475,11 @@ final class IndexAdoption {
             .clearOwnSettingKeys()
             .clearMergePending();
     if (isOffered(remote)) {
+      if (!remote.getStream().isEmpty()) {
+        // The origin separates the member's deletes of events from those of the leaders.
+        Incarnations.observeIncarnation(
+            transaction, Branch.getLocalIncarnation(source.cluster()) + 1);
+      }
       // It enters the catalog now, after every existing tombstone of its name.
       index.setOrigin(transaction.createOrigin()).clearStreamOrigin();
       transaction.updateCluster(

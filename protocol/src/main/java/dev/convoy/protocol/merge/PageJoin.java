@@ -147,21 +147,21 @@ final class PageJoin {
   }
 
   /**
-   * Two indices count their operations separately. If both have records of one branch, or {@code
-   * index} was hidden in it, the mark of that branch does not show which of the other's versions
-   * {@code index} has seen.
+   * Two indices count their operations separately. If {@code index} was hidden in a branch, or the
+   * join is of two indices that both have records of it, the mark of that branch does not show
+   * which versions {@code index} has seen.
    */
   private HighWaterMarks removeSharedBranches(
       IndexInfo index, HighWaterMarks marks, LogLineage own) {
-    if (!task.isFromOtherIndex()) {
-      return marks;
-    }
     HighWaterMarks ownEnds = own.getRecordEnds();
     HighWaterMarks holderEnds = holder.getRecordEnds();
     HighWaterMarks result = HighWaterMarks.EMPTY;
     for (var mark : marks.getEnds().entrySet()) {
-      if ((ownEnds.getEnd(mark.getKey()) == 0 || holderEnds.getEnd(mark.getKey()) == 0)
-          && !HiddenBranches.containsBranch(index, mark.getKey())) {
+      boolean isShared =
+          task.isFromOtherIndex()
+              && ownEnds.getEnd(mark.getKey()) > 0
+              && holderEnds.getEnd(mark.getKey()) > 0;
+      if (!isShared && !HiddenBranches.containsBranch(index, mark.getKey())) {
         result = result.raise(mark.getKey(), mark.getValue());
       }
     }

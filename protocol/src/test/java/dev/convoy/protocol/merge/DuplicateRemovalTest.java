@@ -372,6 +372,24 @@ class DuplicateRemovalTest implements MergeHost {
     assertThat(joined.countLiveEvents()).isEqualTo(isAdoptedFirst ? 0 : IDS.size());
   }
 
+  /** The join is in epoch 2, and epoch 9 is of the joiner's own lineage. */
+  @ParameterizedTest
+  @CsvSource({"1, false, 3", "1, true, 3", "9, false, 3", "2, false, 0", "2, true, 0"})
+  void deleteInAJoinersGenerationRemovesAnotherCopyOnlyAfterTheJoin(
+      long deleteEpoch, boolean isOffered, int expectedCount) throws IOException {
+    addUnprovenEpoch(FIRST).setOutcome(EpochRecord.Outcome.PROVEN);
+    addUnprovenEpoch(SECOND).setOutcome(EpochRecord.Outcome.PROVEN);
+    var created = new Generation(FIRST, FIRST, MILLIS);
+    var deleteBranch = new Branch(deleteEpoch, SECOND.incarnation());
+    var joined = new Generation(isOffered ? Branch.NONE : SECOND, deleteBranch, MILLIS);
+    joined.index.setCreatedOutsideCatalog(true).setRoleEpoch(SECOND.epoch());
+    joined.changeEvents(deleteBranch, DocumentOrigins::applyEventDelete);
+
+    checkAllGenerations();
+
+    assertThat(created.countLiveEvents()).isEqualTo(expectedCount);
+  }
+
   @Test
   void revivedEventGivesWayToItsCorrection() throws IOException {
     var revived = new Generation(FIRST, SECOND, MILLIS);

@@ -86,6 +86,26 @@ class ForgottenBranchesTest {
   }
 
   @Test
+  void deleteOfAnEventOutranksAForgottenUpdateButNoEventOfTheCurrentBoot() {
+    var branches =
+        new ForgottenBranches(cluster.setEpoch(3).build(), index.setStream("events").build());
+    DocumentOrigins created =
+        DocumentOrigins.NONE.applyPut(BEFORE_BACKUP, new EventVersion(BEFORE_BACKUP, 7));
+    DocumentRecord updated =
+        createPut(FORGOTTEN, "{}")
+            .withOrigins(created.applyEventUpdate(FORGOTTEN, new EventVersion(FORGOTTEN, 7)));
+    DocumentRecord deleted = updated.withOrigins(created.applyEventDelete(AFTER_RESTORE));
+
+    DocumentRecord joined =
+        RecordJoin.joinRecords(branches.reorderRecord(deleted, updated, NEXT), updated);
+
+    assertThat(joined.isLive()).isFalse();
+    assertThat(joined.origins().isRemoved()).isFalse();
+    assertThat(joined.origins().streamAllOrigins()).as("is in a tail").contains(AFTER_RESTORE);
+    assertThat(branches.followsTombstone(createPut(AFTER_RESTORE, "{}"), joined)).isTrue();
+  }
+
+  @Test
   void putOfAnEarlierBootStaysDeleted() {
     assertThat(joinSources(createPut(BEFORE_BACKUP, "{}"), createDelete(FORGOTTEN))).isEmpty();
   }

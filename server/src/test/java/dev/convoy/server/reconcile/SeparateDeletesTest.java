@@ -106,6 +106,45 @@ class SeparateDeletesTest extends ThreeRegionTestCase {
   }
 
   @Test
+  void tailOfAnIndexThatWasHiddenKeepsAVersionOfItsFormerTarget() throws IOException {
+    try (var formerTarget = new Region(directory, new ShardId(77, 0))) {
+      home.write(INDEX, "id", "{'v':1}");
+      formerTarget.startEpoch(2);
+      formerTarget.write(INDEX, "id", "{'v':2}");
+      // The mark of this erasure covers the former target's version.
+      home.startEpoch(2);
+      home.write(DELETE, "erased", "");
+      east.addHiddenEpoch(2);
+      east.startEpoch(3);
+      east.importTail(formerTarget);
+
+      east.importTail(home);
+
+      assertThat(east.findSource("id")).isEqualTo("{'v':2}");
+    }
+  }
+
+  @Test
+  void deleteRemovesASeenVersionWhoseRecordHasMergedAnUnseenDelete() throws IOException {
+    west.follow(home, ALL_RECORDS);
+    west.startEpoch(1);
+    west.write(DELETE, "id", "");
+    home.startEpoch(2);
+    home.write(INDEX, "id", "{'v':1}");
+    east.follow(home, ALL_RECORDS);
+    east.startEpoch(3);
+    east.write(DELETE, "id", "");
+    home.startEpoch(4);
+    home.setSeparateUntil(0);
+    home.importTail(west);
+    home.setSeparateUntil(4);
+
+    home.importTail(east);
+
+    assertThat(home.findSource("id")).isNull();
+  }
+
+  @Test
   void droppedDeleteReachesACopyThatHasMergedTheSparedVersion() throws IOException {
     home.setSeparateUntil(4);
     east.setSeparateUntil(4);
