@@ -1,6 +1,6 @@
 # seeds-2: a deletion that arrives after `accept_loss` does not remove documents that were joined into another index
 
-Status: open
+Status: fixed
 
 - **Found by** a model that fixed simulator-2, and shown on real processes.
 - **Kind.** An acknowledged deletion is undone. Trigger: that of simulator-2, and a former leader that returns after `accept_loss`.
@@ -18,4 +18,7 @@ Status: open
 - **Not tried.** Logging every such 409 in a merged index, from the join on. The removal would also have to be undone if a late tail then shows a write in the
   hidden index, or an update there would leave only its own fields.
 - **Simulator.** Seed 70006705 shows the trigger with `accept_loss` at 0d6ab027.
+- **Fix.** The join no longer starts. If a leader whose loss was accepted could have deleted one of the two indices, the adopted one gets a recovered name (`IndexMerges.mayLackDeletion`), and a late
+  tombstone deletes it like any index. That leader's own report is exempt, because it brings the tombstones. `DeferredJoinTest` covers both the deferred join and the later adoption.
+- **Cost.** After `accept_loss`, such documents are in `NAME-recovered-...`. The trigger with `force` is a limit of `force`: the group cannot know that a forced leader exists.
 - **Script.** `system-tests/cases/catalog/seeds_2_deletion_after_accepted_loss_misses_joined_index.py`

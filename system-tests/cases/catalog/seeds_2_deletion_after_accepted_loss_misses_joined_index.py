@@ -1,7 +1,7 @@
 """A deletion that arrives after accept_loss does not remove the documents that were joined into another index.
 
 Promise: A deleted stream or index does not return, unless a later leader wrote in it.
-Steps: as in simulator-2, but east gets accept_loss and joins west's copy before home returns.
+Steps: as in simulator-2, but east gets accept_loss and makes west's copy searchable before home returns.
 Expected: only east's documents. Actual: home's too.
 --control leaves accept_loss out.
 """
@@ -32,7 +32,7 @@ def check_deletion(cluster):
     cluster.run_command("heal")
     if not IS_CONTROL:
         call_api(east, "POST", "/_failover/accept_loss")
-        wait_until(lambda: deleted_markers <= list_kept_markers(east, "orders"), 60, "east joins west's copy")
+        wait_until(lambda: deleted_markers <= list_kept_markers(east, "orders"), 60, "east shows west's copy")
     cluster.run_command("resume", "home")
     merge_former_leader(cluster, east)
     wait_until(lambda: not deleted_markers & list_kept_markers(east, "orders"), 10)

@@ -51,11 +51,43 @@ class DeferredJoinTest {
   }
 
   @Test
-  void acceptedLossStartsTheJoin() {
+  void acceptedLossKeepsTheIndicesSeparateSoThatALateTombstoneApplies() {
+    home.deleteIndex("orders");
     east.update(TailSources::acceptLoss);
     exchangeCatalogs(east, west);
 
-    assertThat(hasJoinTask()).isTrue();
+    assertThat(hasJoinTask()).isFalse();
+    assertThat(east.getState().indicesByName().values())
+        .filteredOn(index -> index.getUuid() == hiddenUuid)
+        .singleElement()
+        .matches(index -> index.getName().startsWith("orders-recovered-"));
+
+    exchangeCatalogs(east, home, west);
+    east.report(getHiddenShard(), ShardReport.newBuilder().setWrittenAfterDeletion(false));
+    recoverHiddenTail("west");
+    east.report(getHiddenShard(), ShardReport.newBuilder().setWrittenAfterDeletion(false));
+    exchangeCatalogs(east, home, west);
+
+    assertThat(east.getState().indices()).doesNotContainKey(hiddenUuid);
+  }
+
+  @Test
+  void afterAnAcceptedLossOnlyTheFormerLeaderHasItsIndexMerged() {
+    ControllerFixture south = new ControllerFixture("south", 3, "home", "east");
+    home.create("seen");
+    south.follow(home, "*");
+    home.create("unseen");
+    east.create("seen");
+    east.create("unseen");
+    east.update(TailSources::acceptLoss);
+    east.update(transaction -> MemberReports.requestReport(transaction, "south"));
+    east.update(transaction -> MemberReports.requestReport(transaction, "home"));
+
+    east.adopt(south);
+    east.adopt(home);
+
+    assertThat(east.getIndex("seen").getMergedUuidsList()).isEmpty();
+    assertThat(east.getIndex("unseen").getMergedUuidsList()).hasSize(1);
   }
 
   @Test
