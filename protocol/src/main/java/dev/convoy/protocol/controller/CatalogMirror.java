@@ -279,10 +279,16 @@ public final class CatalogMirror {
         || ((holder == null || holder.hasFollow()) && (stream != null || isSelected.test(name)));
   }
 
-  /** A hidden index is followed only together with the index that it is merged into. */
+  /**
+   * A hidden index and its target are followed only together. If a followed index has become
+   * hidden, its target takes its place whatever the patterns say.
+   */
   private void addPlainIndex(IndexInfo index) {
+    boolean replacesFollowedIndex =
+        index.getMergedUuidsList().stream().anyMatch(uuid -> findFollowedIndex(uuid) != null);
     if (ClusterState.isVisible(index)
-        ? isSelected.test(index.getName()) && releaseName(index.getName())
+        ? (replacesFollowedIndex || isSelected.test(index.getName()))
+            && releaseName(index.getName())
         : findFollowedIndex(index.getMergedInto()) != null) {
       Following.addRemoteIndex(
           transaction, toFollowedIndex(index, IndexInfo.getDefaultInstance()), null);

@@ -56,6 +56,7 @@ public final class PendingDeletions {
    */
   static void markTarget(Transaction transaction, String name, CatalogChange change) {
     IndexOrigin tombstone = change.getOrigin();
+    releaseSparedIndices(transaction, name, change);
     Stream.ofNullable(transaction.getState().indicesByName().get(name))
         .flatMap(target -> target.getMergedUuidsList().stream())
         .map(transaction::getIndex)
@@ -80,6 +81,22 @@ public final class PendingDeletions {
                                 || (!change.getIsExpiry()
                                     && DeferredJoins.isDeferredAfter(hidden, tombstone))))
         .forEach(index -> markIndex(transaction, index, tombstone));
+  }
+
+  /**
+   * Ends each deferred merge into the index {@code name} whose hidden index precedes the {@code
+   * min_epoch} of {@code change}. That index stays, and must not keep its target from being
+   * deleted.
+   */
+  private static void releaseSparedIndices(
+      Transaction transaction, String name, CatalogChange change) {
+    Stream.ofNullable(transaction.getState().indicesByName().get(name))
+        .filter(target -> !change.getIsExpiry() && needsMark(change, target))
+        .flatMap(target -> target.getMergedUuidsList().stream())
+        .map(transaction::getIndex)
+        .filter(IndexInfo::getIsJoinDeferred)
+        .filter(hidden -> getFirstOrigin(hidden).getEpoch() < change.getMinEpoch())
+        .forEach(hidden -> UnfollowedCopies.releaseHiddenIndex(transaction, hidden));
   }
 
   /** Starts the deletion of index {@code uuid}, which may have another name here. */

@@ -7,8 +7,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * East has had home's {@code orders} under a recovered name, beside its own. West has only home's,
- * and must not merge the two when it leads.
+ * Two indices called {@code orders}: home's, which west follows, and that of east, which skipped
+ * home's and was then promoted.
  */
 class SeparateIndicesTest {
   private final ControllerFixture home = new ControllerFixture("home", 3, "east", "west");
@@ -35,6 +35,70 @@ class SeparateIndicesTest {
     mergeReportOfEast();
 
     assertIndicesAreSeparate();
+  }
+
+  @Test
+  void laterReportEndsAMergeOfTheTwo() {
+    replaceIndexOfEast();
+    ClusterState beforeAdoption = east.getState();
+    west.promote(3);
+    mergeReportOfEast();
+    assertThat(west.getIndex("orders").getMergedUuidsList()).hasSize(1);
+    // East now stands for a member that has mirrored more of epoch 2.
+    east.restoreState(beforeAdoption);
+    east.update(
+        transaction ->
+            Following.addRemoteIndex(
+                transaction,
+                home.getIndex("orders").toBuilder().setName("orders-recovered-a-e1").build(),
+                null));
+
+    mergeReportOfEast();
+
+    assertIndicesAreSeparate();
+  }
+
+  @Test
+  void deletionIsNotBlockedByAHiddenIndexThatItSpares() {
+    ControllerFixture south = new ControllerFixture("south", 3, "east", "west");
+    // East may have skipped the name, so its tombstones spare the indices of earlier epochs.
+    east.update(
+        transaction ->
+            transaction.updateCluster(cluster -> cluster.getCatalogBuilder().setPartial(true)));
+    replaceIndexOfEast();
+    south.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster -> cluster.setEpoch(east.getState().cluster().getEpoch())));
+    south.follow(east, "*");
+    south.update(
+        transaction -> Completeness.copyFromLeader(transaction, east.getState().cluster()));
+    east.deleteIndex("orders");
+    south.promote(3);
+    south.update(transaction -> MemberReports.requestReport(transaction, "west"));
+    south.adopt(west);
+    assertThat(south.getIndex("orders").getMergedUuidsList()).hasSize(1);
+
+    south.update(transaction -> MemberReports.requestReport(transaction, "east"));
+    south.adopt(east);
+
+    assertThat(south.getIndex("orders").hasPendingDeletion()).isTrue();
+    assertThat(south.getState().indicesByName().values())
+        .filteredOn(index -> index.getUuid() == home.getIndex("orders").getUuid())
+        .singleElement()
+        .matches(index -> !index.hasPendingDeletion());
+  }
+
+  @Test
+  void followerWhosePatternNoLongerMatchesFollowsTheTargetOfItsIndex() {
+    replaceIndexOfEast();
+    east.update(transaction -> MemberReports.requestReport(transaction, "west"));
+    east.adopt(west);
+    assertThat(east.getIndex("orders").getMergedUuidsList()).hasSize(1);
+
+    west.follow(east, "other");
+
+    assertThat(west.getIndex("orders").getUuid()).isEqualTo(east.getIndex("orders").getUuid());
   }
 
   private void mergeReportOfEast() {
