@@ -224,12 +224,17 @@ final class LocalDataChecker {
       Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY.check(
           !deletion.removes(write)
               || hasUndeletedCopy(deletion, write, visibleUuid)
-              || writes.stream()
-                  .filter(other -> getEntryEpoch(other) > deletion.cluster.getEpoch())
-                  .map(other -> other.index.getUuid())
-                  .anyMatch(uuid -> uuid == visibleUuid || uuid == write.index.getUuid()),
+              || isVoided(deletion, write, visibleUuid),
           () -> "%s outlives its deletion by %s".formatted(write, deletion.cluster.getName()));
     }
+  }
+
+  /** Returns whether a later leader has written in the index of {@code write}, or in its target. */
+  private boolean isVoided(Deletion deletion, Write write, long visibleUuid) {
+    return writes.stream()
+        .filter(other -> getEntryEpoch(other) > deletion.cluster.getEpoch())
+        .map(other -> other.index.getUuid())
+        .anyMatch(uuid -> uuid == visibleUuid || uuid == write.index.getUuid());
   }
 
   /**
@@ -246,6 +251,8 @@ final class LocalDataChecker {
                         .anyMatch(unfollowId -> !isCopyDeleted(uuid, unfollowId))
                     // The deletion of an unfollowed copy spares the one from which it was split.
                     || committedDeletions.stream()
+                        .filter(
+                            other -> other.equals(deletion) || !isVoided(other, write, visibleUuid))
                         .flatMap(other -> Stream.ofNullable(other.indicesByUuid.get(uuid)))
                         .noneMatch(
                             index ->
