@@ -45,8 +45,16 @@ class PlacementTest {
     ControllerFixture home = createCluster(12, 20);
     CommandResult result = home.rollOver("events-7");
 
-    assertThat(home.getShard(result.getNewIndex()).toBuilder().clearKey().build())
-        .isEqualTo(home.getShard(result.getOldIndex()).toBuilder().clearKey().build());
+    assertThat(
+            home.getShard(result.getNewIndex()).toBuilder()
+                .clearKey()
+                .clearCreatedVersion()
+                .build())
+        .isEqualTo(
+            home.getShard(result.getOldIndex()).toBuilder()
+                .clearKey()
+                .clearCreatedVersion()
+                .build());
   }
 
   @Test
