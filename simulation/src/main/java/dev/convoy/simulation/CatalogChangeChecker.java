@@ -68,7 +68,12 @@ final class CatalogChangeChecker {
     }
   }
 
-  private record Write(AppliedChange existence, String documentId, BooleanSupplier isCommitted) {}
+  private record Write(
+      AppliedChange existence,
+      String documentId,
+      long indexUuid,
+      BooleanSupplier isCommitted,
+      BooleanSupplier isDestroyed) {}
 
   /** Returns false for a cluster that booted empty and has yet to join, whose changes are void. */
   boolean isChecked(ClusterInfo cluster) {
@@ -128,14 +133,19 @@ final class CatalogChangeChecker {
 
   /** Records a logged write. It counts as a change that makes its target exist. */
   void recordWrite(
-      ClusterInfo leader,
-      CatalogWorkload.Change existence,
-      String documentId,
-      BooleanSupplier isCommitted) {
+      SimulatedCopy copy, CatalogWorkload.Change existence, String documentId, History log) {
+    World world = copy.node.world;
+    ClusterInfo leader = copy.node.getState().cluster();
     // It precedes every deletion of its own branch.
     appliedChanges.add(
         new AppliedChange(-1, existence, leader, List.of(), Set.of(), List.of(), writes.size()));
-    writes.add(new Write(appliedChanges.getLast(), documentId, isCommitted));
+    writes.add(
+        new Write(
+            appliedChanges.getLast(),
+            documentId,
+            copy.shardId.indexUuid(),
+            () -> world.histories.isCommitted(copy.shardId, log),
+            () -> world.exemptions.isDestroyed(log)));
   }
 
   void recordCommit(ClusterInfo cluster) {
@@ -201,6 +211,7 @@ final class CatalogChangeChecker {
     for (Write write : writes) {
       Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
           !write.isCommitted().getAsBoolean()
+              || write.isDestroyed().getAsBoolean()
               || appliedChanges.stream().anyMatch(applied -> deletes(applied, write))
               || holdsDocument(world.findLeader(), _ -> true, write.documentId()),
           () -> "no later deletion explains the loss of " + write.documentId());
@@ -276,7 +287,8 @@ final class CatalogChangeChecker {
 
   /**
    * Returns whether a later branch, which may not have known of {@code deletion}, has written to
-   * {@code index} or merged a later index into it.
+   * {@code index} or merged a later index into it. A write that has voided the deletion may have
+   * been destroyed since.
    */
   private boolean mayBeSpared(Region leader, IndexInfo index, AppliedChange deletion) {
     return mayLeaderLackChanges
@@ -289,7 +301,12 @@ final class CatalogChangeChecker {
                             > 0)
             || writes.stream()
                 .filter(write -> write.existence().getBranch().compareTo(deletion.getBranch()) > 0)
-                .anyMatch(write -> holdsDocument(leader, index::equals, write.documentId())));
+                .anyMatch(
+                    write ->
+                        holdsDocument(leader, index::equals, write.documentId())
+                            || (write.indexUuid() == index.getUuid()
+                                && write.isCommitted().getAsBoolean()
+                                && write.isDestroyed().getAsBoolean())));
   }
 
   /** A restored leader's later change can have a lower branch than the one that it forgot. */

@@ -271,12 +271,7 @@ final class CatalogWorkload {
       world.scheduler.trace(copy, () -> "writes " + id + " to " + name);
       writer.appendRecord(history);
       world.catalogs.changes.recordWrite(
-          node.getState().cluster(),
-          createTargetChange(node.getState(), name, true),
-          id,
-          () ->
-              world.histories.isCommitted(shardId, history)
-                  && !world.exemptions.isDestroyed(history));
+          copy, createTargetChange(node.getState(), name, true), id, history);
       world.exemptions.recordLogged(copy, history);
     }
   }

@@ -72,6 +72,18 @@ final class Disk {
     sessionId = record.sessionId();
   }
 
+  /** Returns whether a copy of {@code shardId} has compacted the last record of {@code log}. */
+  boolean hasCompacted(ShardId shardId, History log) {
+    return sealedPrefixes.entrySet().stream()
+        .anyMatch(
+            prefix -> {
+              FlushedCopy copy = flushedCopies.get(prefix.getKey());
+              return copy != null
+                  && copy.shardId.equals(shardId)
+                  && copy.history.getPrefix(prefix.getValue().end()).containsWrites(log);
+            });
+  }
+
   History readCopy(long copyId) {
     FlushedCopy copy = flushedCopies.get(copyId);
     return copy == null ? History.EMPTY : copy.history;

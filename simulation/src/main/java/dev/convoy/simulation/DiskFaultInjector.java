@@ -31,6 +31,9 @@ final class DiskFaultInjector {
   /** Those that have lost data, until every voter is reliable again. */
   private final Set<Region> regionsWithLoss = new HashSet<>();
 
+  /** The epoch in which a region's copies last became unreadable, until every voter is reliable. */
+  private final Map<Region, Long> damageEpochs = new HashMap<>();
+
   /** The last time at which the operator accepted a loss. */
   private final Map<Region, Long> acceptedAtNanos = new HashMap<>();
 
@@ -108,6 +111,7 @@ final class DiskFaultInjector {
             });
       }
     }
+    damageEpochs.put(region, region.getState().cluster().getEpoch());
     watchRegion(region);
   }
 
@@ -126,12 +130,18 @@ final class DiskFaultInjector {
   }
 
   /**
-   * Follows the runbook every few seconds. A crash beside a destroyed disk quarantines a shard, so
-   * the operator then accepts the loss once every file is restored. No checker excuses one.
+   * Follows the runbook every few seconds. A crash beside a destroyed disk quarantines a shard, and
+   * so does a new epoch while a follower fetches again what its damaged copies held. The operator
+   * then accepts the loss once every file is restored. No checker excuses one.
    */
   private void repairQuarantinedShards(Region region) {
     if (hasOnlyReliableVoters(region, 1)) {
       regionsWithLoss.remove(region);
+      damageEpochs.remove(region);
+    }
+    if (damageEpochs.getOrDefault(region, Long.MAX_VALUE)
+        < region.getState().cluster().getEpoch()) {
+      regionsWithLoss.add(region);
     }
     boolean acceptsLoss =
         regionsWithLoss.contains(region) && pendingRestoreCounts.getOrDefault(region, 0) == 0;

@@ -41,6 +41,7 @@ final class DocumentChecker {
   static final String MAPPING_VIOLATION = "the document violates the mapping";
 
   final Set<Conflict> conflicts = new LinkedHashSet<>();
+  final CompactedRemovals compactedRemovals = new CompactedRemovals();
 
   private final Map<String, Map<History, ShardId>> streamRecordsById = new HashMap<>();
   private final Map<ShardId, List<History>> purgesByShard = new HashMap<>();
@@ -101,6 +102,13 @@ final class DocumentChecker {
                   streamRecordsById
                       .computeIfAbsent(id, _ -> new LinkedHashMap<>(2))
                       .put(log, shardId));
+      log.changes.values().stream()
+          .filter(change -> change.origins().isRemoved())
+          .flatMap(change -> writesById.getOrDefault(change.id(), List.of()).stream())
+          .filter(write -> write.shardId.equals(shardId) && log.containsWrites(write.log))
+          .forEach(
+              write ->
+                  compactedRemovals.recordRemoval(shardId, write.operation.id, write.log, log));
     }
     if (log.lastResetEnd == log.getEnd()
         && Purges.findHorizon(log.marks).isAfter(Purges.findHorizon(log.getParent().marks))) {
@@ -256,6 +264,11 @@ final class DocumentChecker {
         writes.stream().filter(write -> write.operation.precedesJoin).toList();
     if (!joinerWrites.isEmpty() && joinerWrites.getLast().isDelete()) {
       isCovered = isCovered.and(write -> !write.operation.precedesJoin);
+    }
+    // A removed duplicate whose source is erased cannot replace a remaining copy that was lost.
+    if (writes.stream()
+        .anyMatch(write -> !write.isDelete() && world.exemptions.isDestroyed(write.log))) {
+      isCovered = isCovered.and(write -> !compactedRemovals.isErased(write.shardId, id, write.log));
     }
     Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(

@@ -144,6 +144,13 @@ final class Exemptions {
         || writes.stream().noneMatch(acknowledged -> acknowledged.history.equals(write));
   }
 
+  /** Returns whether {@code cluster} has not heard of {@code epoch}, whose leader has no group. */
+  boolean isConcurrentEpoch(long epoch, ClusterInfo cluster) {
+    return ungroupedEpochs.contains(epoch)
+        && cluster.getLeadership().getEpochsList().stream()
+            .noneMatch(record -> record.getEpoch() == epoch);
+  }
+
   boolean isDestroyed(History write) {
     return destroyedWrites.contains(write);
   }

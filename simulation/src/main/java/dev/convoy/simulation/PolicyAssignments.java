@@ -5,9 +5,7 @@ import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.protocol.controller.IndexSettings;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +19,9 @@ final class PolicyAssignments {
   record Assignment(String policyName, long millis, IndexOrigin replaced) {}
 
   private final Map<IndexOrigin, Assignment> assignmentsByOrigin = new HashMap<>();
-  private final Map<String, Set<IndexOrigin>> heldOriginsByCluster = new HashMap<>();
+
+  /** By cluster: the state version in which it first held each request. */
+  private final Map<String, Map<IndexOrigin, Long>> heldOriginsByCluster = new HashMap<>();
 
   /**
    * Records a request that has given index {@code uuid} a policy that retains for {@code millis}.
@@ -37,8 +37,16 @@ final class PolicyAssignments {
 
   void recordState(ClusterState state, long uuid) {
     heldOriginsByCluster
-        .computeIfAbsent(state.cluster().getName(), _ -> new HashSet<>())
-        .add(getOrigin(state, uuid));
+        .computeIfAbsent(state.cluster().getName(), _ -> new HashMap<>())
+        .putIfAbsent(getOrigin(state, uuid), state.version());
+  }
+
+  /** A cluster that is restored to {@code stateVersion} has not seen the later requests. */
+  void forgetRequests(String cluster, long stateVersion) {
+    heldOriginsByCluster
+        .getOrDefault(cluster, new HashMap<>())
+        .values()
+        .removeIf(version -> version > stateVersion);
   }
 
   /**
@@ -50,7 +58,10 @@ final class PolicyAssignments {
     IndexOrigin origin = getOrigin(after, uuid);
     Assignment assignment = assignmentsByOrigin.get(origin);
     return assignment == null
-            || heldOriginsByCluster.getOrDefault(former.cluster().getName(), Set.of()).stream()
+            || heldOriginsByCluster
+                .getOrDefault(former.cluster().getName(), Map.of())
+                .keySet()
+                .stream()
                 .anyMatch(held -> mayDescendFrom(held, origin))
         ? null
         : assignment;

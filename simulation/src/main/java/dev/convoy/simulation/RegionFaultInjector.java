@@ -240,6 +240,8 @@ final class RegionFaultInjector {
     region.installDisks(disks);
     region.restoredUuid = isEvident ? region.getState().cluster().getUuid() : "";
     world.exemptions.recordReplacement(isEvident);
+    world.documents.compactedRemovals.recordReplacement(world.regions);
+    world.retention.recordReplacement(region);
   }
 
   private void scheduleBoot(Region region, long delayNanos, Runnable onBoot) {

@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Checks that a merge gives a write a new origin only if its region had logged a higher one for the
  * document before it, in real time. Only a restore causes that. The new origin must outrank no
- * operation that another region logged after the write.
+ * operation that another region logged after the write, except that of a concurrent leader.
  */
 final class ReorderChecker {
   /** In the order of logging. */
@@ -31,9 +32,19 @@ final class ReorderChecker {
         .add(new Write(regionName, index, origin));
   }
 
-  /** {@code storedOrigins} are those of the region's record before the merge. */
+  /**
+   * Checks one new origin.
+   *
+   * @param storedOrigins those of the region's record before the merge
+   * @param isConcurrentEpoch selects the epochs of manual leaders that the region has not heard of
+   */
   void checkReorder(
-      String regionName, IndexInfo index, String id, List<Origin> storedOrigins, Origin newOrigin) {
+      String regionName,
+      IndexInfo index,
+      String id,
+      List<Origin> storedOrigins,
+      Origin newOrigin,
+      LongPredicate isConcurrentEpoch) {
     List<Write> writes =
         writesById.getOrDefault(id, List.of()).stream()
             .filter(write -> write.isInTarget(index))
@@ -56,6 +67,7 @@ final class ReorderChecker {
     for (Write later : writes.subList(storedIndex + 1, writes.size())) {
       Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
           later.regionName.equals(regionName)
+              || isConcurrentEpoch.test(later.origin.branch().epoch())
               || !later.origin.isAfter(stored)
               || !newOrigin.isAfter(later.origin),
           () ->

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,13 @@ final class RetentionChecker {
     checkHolds(command, before.omitDeletedIndices(), controller.getState().omitDeletedIndices());
     recordCommand(command, before, controller.getState());
     return true;
+  }
+
+  /** Records that {@code cluster} has forgotten its states after {@code stateVersion}. */
+  void recordReplacement(String cluster, long stateVersion) {
+    recordsByUuid
+        .values()
+        .forEach(record -> record.assignments.forgetRequests(cluster, stateVersion));
   }
 
   private void recordCommand(Command command, ClusterState before, ClusterState after) {
@@ -546,6 +554,7 @@ final class RetentionChecker {
           Math.max(getSerial(index), record.newestSerial) < serial
               && serial <= record.serialAtCreation
               && !localSerials.contains(serial)
+              && !awaitsNewerTemplate(after, serial, record.serialAtCreation)
               && Objects.equals(
                   templateNamesBySerial.get(getSerial(index)), templateNamesBySerial.get(serial));
       record.newestSerial = Math.max(record.newestSerial, serial);
@@ -563,6 +572,17 @@ final class RetentionChecker {
             "leaves it the shorter policy of a replaced template");
       }
     }
+  }
+
+  /**
+   * Returns whether a template up to {@code maxSerial} has replaced that of {@code serial}, and the
+   * leader of {@code state} has yet to merge a catalog that may hold it.
+   */
+  private boolean awaitsNewerTemplate(ClusterState state, int serial, int maxSerial) {
+    String name = templateNamesBySerial.get(serial);
+    return state.cluster().getFailover().getUnadoptedClustersCount() > 0
+        && IntStream.rangeClosed(serial + 1, maxSerial)
+            .anyMatch(later -> Objects.equals(templateNamesBySerial.get(later), name));
   }
 
   private void recordState(ClusterState state) {

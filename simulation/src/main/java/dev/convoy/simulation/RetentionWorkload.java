@@ -112,6 +112,11 @@ final class RetentionWorkload {
     }
   }
 
+  /** Call it after the disks of {@code region} were replaced. */
+  void recordReplacement(Region region) {
+    checker.recordReplacement(region.name, region.getState().version());
+  }
+
   /** Describes a generation that has yet to be deleted. */
   Optional<String> findRetainedGeneration() {
     return Optional.ofNullable(world.findLeader().getState().streams().get(STREAM))

@@ -48,7 +48,7 @@ final class SimulatedRecord implements MergeWriter {
   boolean endsWithReset;
 
   private final World world;
-  private final String regionName;
+  private final ClusterInfo cluster;
   private final ShardId shardId;
   private final IndexInfo index;
   private final History log;
@@ -69,7 +69,7 @@ final class SimulatedRecord implements MergeWriter {
     this.branch = branch;
     purgeEnd = copy.getSealed().purgeEnd();
     world = copy.node.world;
-    regionName = copy.node.getState().cluster().getName();
+    cluster = copy.node.getState().cluster();
     shardId = copy.shardId;
     index = copy.getIndex();
     precedesJoin = world.exemptions.precedesJoin(copy);
@@ -80,7 +80,6 @@ final class SimulatedRecord implements MergeWriter {
             .map(IndexInfo::getJoinBranch)
             .map(origin -> new Branch(origin.getEpoch(), origin.getIncarnation()))
             .collect(Collectors.toSet());
-    ClusterInfo cluster = copy.node.getState().cluster();
     awaitsTail =
         OutstandingTails.mayChangeDocuments(cluster, index)
             || OutstandingTails.mayRemoveEvents(copy.node.getState(), index);
@@ -143,7 +142,8 @@ final class SimulatedRecord implements MergeWriter {
     world.documents.recordLogged(shardId, index, extended, operations);
     operations.forEach(
         operation ->
-            world.reorders.recordLogged(regionName, index, operation.id(), operation.origin()));
+            world.reorders.recordLogged(
+                cluster.getName(), index, operation.id(), operation.origin()));
     comparedVersions.forEach(version -> world.conditions.recordLogged(shardId, version, extended));
     return List.of(extended);
   }
@@ -215,7 +215,12 @@ final class SimulatedRecord implements MergeWriter {
     world.countEvent("writes ordered after a forgotten branch");
     DocumentRecord current = findRecord(record.id());
     world.reorders.checkReorder(
-        regionName, index, record.id(), current.origins().streamOrigins().toList(), origin);
+        cluster.getName(),
+        index,
+        record.id(),
+        current.origins().streamOrigins().toList(),
+        origin,
+        epoch -> world.exemptions.isConcurrentEpoch(epoch, cluster));
     ObjectNode content =
         current.isLive()
             ? (ObjectNode) Json.MAPPER.readTree(current.source().toByteArray())

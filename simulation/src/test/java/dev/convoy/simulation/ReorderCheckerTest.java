@@ -7,6 +7,7 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.Origin;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
 class ReorderCheckerTest {
@@ -24,7 +25,7 @@ class ReorderCheckerTest {
     checker.recordLogged("east", INDEX, "id", OTHER_LEADER);
     checker.recordLogged("home", INDEX, "id", STORED);
 
-    assertThatCode(this::reorderWrite).doesNotThrowAnyException();
+    assertThatCode(() -> reorderWrite()).doesNotThrowAnyException();
   }
 
   @Test
@@ -34,6 +35,8 @@ class ReorderCheckerTest {
     checker.recordLogged("east", INDEX, "id", OTHER_LEADER);
 
     assertThatThrownBy(this::reorderWrite).hasMessageContaining("past the later operation");
+    assertThatCode(() -> reorderWrite(epoch -> epoch == OTHER_LEADER.branch().epoch()))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -45,11 +48,16 @@ class ReorderCheckerTest {
   }
 
   private void reorderWrite() {
+    reorderWrite(_ -> false);
+  }
+
+  private void reorderWrite(LongPredicate isConcurrentEpoch) {
     checker.checkReorder(
         "home",
         INDEX,
         "id",
         List.of(STORED),
-        new Origin(new Branch(3, Branch.MIN_INCARNATION + 4), 1));
+        new Origin(new Branch(3, Branch.MIN_INCARNATION + 4), 1),
+        isConcurrentEpoch);
   }
 }
