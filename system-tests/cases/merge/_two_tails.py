@@ -1,7 +1,12 @@
 """The scenario of a replayed create that the third of three leaders logs before it has the tails of the other two."""
+import math
+import time
+
 from _merge import IS_CONTROL, read_complete_hits, require_condition, search_hits
 
 from common import call_api, is_reconciled, is_writable, send_request, wait_until
+
+REGIONS = ("home", "east", "west")
 
 
 def promote_region(port):
@@ -15,7 +20,7 @@ def write_tail(port, region, version):
     call_api(port, "PUT", f"/orders/_doc/{region}", {"n": 0})
 
 
-def merge_two_tails(cluster, ports, home_version, east_version):
+def merge_two_tails(cluster, ports, home_version, east_version, may_await_second_tail=False):
     """Home and east write their versions over version 1, and west answers 409 to its create. Returns each region's merged versions.
 
     Home's tail is merged first, or with --control east's.
@@ -38,7 +43,11 @@ def merge_two_tails(cluster, ports, home_version, east_version):
     first_region, second_region = ("east", "home") if IS_CONTROL else ("home", "east")
     cluster.run_command("pause", second_region)
     cluster.run_command("heal")
-    wait_until(lambda: any(hit["_id"] == first_region for hit in search_hits(west, "orders")[1]), 60, f"west has the tail of {first_region}")
+    wait_until(lambda: send_request(ports[REGIONS.index(first_region)], "GET", "/_failover")[1].get("leader") == "west", 60, f"{first_region} follows west")
+    # A merge that would replace the replayed source may wait for the second region.
+    deadline = time.monotonic() + (20 if may_await_second_tail else math.inf)
+    wait_until(lambda: any(hit["_id"] == first_region for hit in search_hits(west, "orders")[1]) or time.monotonic() > deadline,
+               60, f"west has the tail of {first_region}")
     cluster.run_command("resume", second_region)
     wait_until(lambda: is_reconciled(west), 80, "west has merged every tail")
     return [[hit["_source"]["n"] for hit in read_complete_hits(port, "orders") if hit["_id"] == "1"] for port in ports]

@@ -12,6 +12,7 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.protocol.controller.HiddenBranches;
 import java.util.List;
 import java.util.SortedMap;
@@ -32,6 +33,11 @@ final class PageJoin {
   private final HighWaterMarks marksToLog;
   private final @Nullable JoinerProgress progress;
   private final boolean hasRepeatedOrigins;
+  private final ReplayGuard replayGuard;
+
+  /** The source without whose deletes the last step could not continue, if any. */
+  private @Nullable RemoteShard awaitedSource;
+
   private SeparateDeletes separateDeletes = new SeparateDeletes(Branch.NONE);
   private IndexInfo ownIndex = IndexInfo.getDefaultInstance();
   private IndexInfo holderIndex = IndexInfo.getDefaultInstance();
@@ -61,6 +67,7 @@ final class PageJoin {
     this.marksToLog = marksToLog;
     this.progress = progress;
     this.hasRepeatedOrigins = hasRepeatedOrigins;
+    this.replayGuard = new ReplayGuard(task);
   }
 
   void joinPage(MergeHost host, MergeHost.Continuation next) {
@@ -68,17 +75,16 @@ final class PageJoin {
     ownIndex = task.getIndex(state);
     holderIndex = state.indices().getOrDefault(task.sourceShardId().indexUuid(), holderIndex);
     separateDeletes = SeparateDeletes.fromIndex(ownIndex);
-    var forgottenBranches = new ForgottenBranches(state.cluster(), ownIndex);
     new DisplacingStep<Long>(
-            host,
-            shardId,
-            task.term(),
-            (writer, conflicts) -> planStep(writer, forgottenBranches, conflicts))
+            host, shardId, task.term(), (writer, conflicts) -> planStep(writer, state, conflicts))
         .runStep(
             joinedEnd -> {
               records.headMap(joinedEnd).clear();
               if (records.isEmpty()) {
                 next.run();
+              } else if (awaitedSource != null) {
+                List<String> ids = records.values().stream().map(DocumentRecord::id).toList();
+                replayGuard.fetchDeletes(host, awaitedSource, ids, () -> joinPage(host, next));
               } else {
                 joinPage(host, next);
               }
@@ -87,7 +93,9 @@ final class PageJoin {
 
   /** Returns the position below which every record is planned. */
   private long planStep(
-      MergeWriter writer, ForgottenBranches forgottenBranches, List<@Nullable Conflict> conflicts) {
+      MergeWriter writer, ClusterState state, List<@Nullable Conflict> conflicts) {
+    awaitedSource = null;
+    var forgottenBranches = new ForgottenBranches(state.cluster(), ownIndex);
     HighWaterMarks ownMarks = writer.getLineage().getMarks();
     long storedEnd = progress == null ? 0 : progress.findStoredEnd(ownMarks);
     var nextOrigin = new Origin(writer.getBranch(), writer.getLineage().getEnd());
@@ -106,6 +114,10 @@ final class PageJoin {
       DocumentRecord own = writer.findRecord(offered.id());
       sourceBytes += own.source().size();
       if (progress == null) {
+        awaitedSource = replayGuard.findAwaitedSource(state, own, offered);
+        if (awaitedSource != null) {
+          return entry.getKey();
+        }
         Origin ownHorizon = findOwnHorizon(offered, ownMarks);
         DocumentRecord ownAtHorizon = Purges.applyHorizon(own, ownHorizon);
         DocumentRecord offeredAtHorizon =
@@ -234,6 +246,8 @@ final class PageJoin {
     Predicate<Origin> wasSeenHere = origin -> !hasRepeatedOrigins && ownMarks.covers(origin);
     Predicate<Origin> wasSeenByHolder =
         origin -> !hasRepeatedOrigins && offeredMarks.covers(origin);
+    own = replayGuard.applyDeletes(own, offered, separateDeletes);
+    offered = replayGuard.applyDeletes(offered, own, separateDeletes);
     own = separateDeletes.limitDelete(own, offered, wasSeenHere);
     offered = separateDeletes.limitDelete(offered, stored, wasSeenByHolder);
     if (!task.isFromOtherIndex()) {

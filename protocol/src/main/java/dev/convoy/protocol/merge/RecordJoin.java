@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Joins two records of one id. The result is that of applying the operations of both in origin
  * order, so the join is commutative, associative and idempotent. A replay is the exception to
  * associativity: a record keeps one source, so if a later record has deleted a version that
- * replaced the replayed one, the replay stores that version again.
+ * replaced the replayed one, the replay stores that version again. {@link ReplayGuard} supplies
+ * such deletes in time.
  */
 final class RecordJoin {
   private RecordJoin() {}

@@ -1,6 +1,5 @@
 package dev.convoy.protocol.merge;
 
-import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.LogLineage;
@@ -89,15 +88,8 @@ final class RemovalScan {
       scanRemainingIds(next);
       return;
     }
-    // With an empty lineage, a holder without a tail answers too.
     TailRequest request =
-        TailRequest.newBuilder()
-            .setKey(task.sourceShardId().toKey())
-            .setEpoch(task.epoch())
-            .setLineage(ByteString.copyFrom(LogLineage.EMPTY.toBytes()))
-            .setMode(TailRequest.Mode.JOIN)
-            .addAllRequestedIds(orphans.stream().map(DocumentRecord::id).toList())
-            .build();
+        task.createDocumentRequest(orphans.stream().map(DocumentRecord::id).toList());
     host.fetchTail(task.address(), request, page -> storeSources(orphans, page, next));
   }
 

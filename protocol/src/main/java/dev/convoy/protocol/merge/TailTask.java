@@ -1,7 +1,9 @@
 package dev.convoy.protocol.merge;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
@@ -9,6 +11,7 @@ import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
+import dev.convoy.model.proto.TailRequest;
 import dev.convoy.protocol.controller.TailSources;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +89,17 @@ public record TailTask(
       throw ConvoyException.indexNotFound(ShardId.formatUuid(shardId.indexUuid()));
     }
     return index;
+  }
+
+  /** With an empty lineage, a holder without a tail answers too. */
+  TailRequest createDocumentRequest(List<String> ids) {
+    return TailRequest.newBuilder()
+        .setKey(sourceShardId.toKey())
+        .setEpoch(epoch)
+        .setLineage(ByteString.copyFrom(LogLineage.EMPTY.toBytes()))
+        .setMode(TailRequest.Mode.JOIN)
+        .addAllRequestedIds(ids)
+        .build();
   }
 
   Command createReport(ShardReport.Builder report) {

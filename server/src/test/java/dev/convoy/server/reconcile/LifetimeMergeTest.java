@@ -5,11 +5,13 @@ import static dev.convoy.model.WriteItem.Type.DELETE;
 import static dev.convoy.model.WriteItem.Type.INDEX;
 import static dev.convoy.model.WriteItem.Type.UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Origin;
 import dev.convoy.model.WriteErrors;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.Lifetime;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every region has document {@code a} of epoch 1, and east leads epoch 2 without home's tail. */
@@ -140,6 +143,57 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
     assertThat(west.findSource("a")).isEqualTo("{'@timestamp':3000,'n':4}");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"INDEX|{'n':2}", "UPDATE|{'doc':{'n':2}}"})
+  void replayKeepsItsSourceIfASecondTailDeletesTheVersionOfTheFirst(
+      WriteItem.Type type, String source) throws IOException {
+    home.write(type, "a", source);
+    east.write(DELETE, "a", "");
+    replayInWest(east);
+
+    west.importTail(home);
+    west.importTail(east);
+
+    assertThat(west.findSource("a")).isEqualTo(SOURCE);
+    assertThat(west.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void replayInATailKeepsItsSourceIfAnotherTailDeletesTheLeadersVersion() throws IOException {
+    home.write(INDEX, "a", "{'n':2}");
+    east.write(DELETE, "a", "");
+    replayInWest(east);
+    home.startEpoch(4);
+    home.awaitFormerLeader(2, east);
+
+    home.importTail(west);
+    home.importTail(east);
+
+    assertThat(home.findSource("a")).isEqualTo(SOURCE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinReplacesAReplayedSourceOnceTheFormerLeaderAnswersOrIsGivenUp(boolean isLost)
+      throws IOException {
+    home.write(INDEX, "a", "{'n':2}");
+    replayInWest(null);
+    assertThatThrownBy(() -> west.importTail(home)).hasMessageContaining("cluster [former]");
+    assertThat(west.findSource("a")).isEqualTo(SOURCE);
+
+    if (isLost) {
+      west.acceptLoss();
+    } else {
+      west.awaitFormerLeader(2, east);
+    }
+    west.continueImport();
+
+    assertThat(west.findSource("a")).isEqualTo("{'n':2}");
+  }
+
   @Test
   void deleteAfterTheReplayHolds() throws IOException {
     replayCreate();
@@ -238,6 +292,14 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
     replayCreate(west);
     west.importTail(home);
     assertThat(west.findSource("a")).isEqualTo(SOURCE);
+  }
+
+  /** West leads epoch 3, and awaits the leader of epoch 2, which is unreachable if it is null. */
+  private void replayInWest(Region formerLeader) {
+    west.startEpoch(3);
+    west.setTailOutstanding(true);
+    west.awaitFormerLeader(2, formerLeader);
+    replayCreate(west);
   }
 
   private void replayCreate() {

@@ -25,6 +25,7 @@ import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
@@ -60,6 +61,7 @@ import java.util.function.Function;
 /** One region's copy of a shard, with the real engine, writer and merge but no replication. */
 final class Region implements MergeHost, Closeable {
   static final ShardId SHARD_ID = new ShardId(0x1234_5678_9ABCL, 0);
+  private static final String FORMER_LEADER = "former";
 
   final Map<String, Conflict> conflicts = new LinkedHashMap<>();
   final ShardId shardId;
@@ -84,6 +86,7 @@ final class Region implements MergeHost, Closeable {
   private ShardWriter writer;
   private IndexInfo hiddenEntry;
   private Region holder;
+  private Region formerLeader;
   private TailRecovery recovery;
 
   Region(Path directory, ShardId shardId) throws IOException {
@@ -170,6 +173,20 @@ final class Region implements MergeHost, Closeable {
   void markCompleteWithTailSource() {
     cluster.getLeadershipBuilder().setLineage("lineage").setCompletionId(1);
     catalogEntry = catalogEntry.toBuilder().setStream("events").setMayHaveDuplicates(true).build();
+  }
+
+  /** Lists a second tail source that led {@code epoch}. It has no address if it is null. */
+  void awaitFormerLeader(long epoch, Region leader) {
+    formerLeader = leader;
+    cluster.setUuid("own").getLeadershipBuilder().clearEpochs();
+    cluster.getLeadershipBuilder().addEpochsBuilder().setEpoch(epoch).setLeader(FORMER_LEADER);
+  }
+
+  void acceptLoss() {
+    cluster
+        .getLeadershipBuilder()
+        .getEpochsBuilder(0)
+        .setOutcome(EpochRecord.Outcome.LOSS_ACCEPTED);
   }
 
   DocumentOrigins findOrigins(String id) throws IOException {
@@ -291,7 +308,6 @@ final class Region implements MergeHost, Closeable {
 
   void importTail(Region source, boolean isFromJoiner) throws IOException {
     holder = source;
-    holder.cluster.setEpoch(cluster.getEpoch());
     mergeMapping(source.catalogEntry.getMappingJson());
     var task =
         new TailTask(
@@ -326,6 +342,13 @@ final class Region implements MergeHost, Closeable {
       delta.addIndices(hiddenEntry);
     }
     delta.addShardsBuilder().setKey(shardId.toKey()).addTailSourcesBuilder().setCluster("holder");
+    if (cluster.getLeadership().getEpochsCount() > 0) {
+      delta
+          .getShardsBuilder(0)
+          .addTailSourcesBuilder()
+          .setCluster(FORMER_LEADER)
+          .setTransportAddress(formerLeader == null ? "" : FORMER_LEADER);
+    }
     if (!catalogEntry.getStream().isEmpty()) {
       delta.addNodesBuilder().setName("node").setTransportAddress("address");
       delta.getShardsBuilder(0).setPrimary("node");
@@ -365,7 +388,9 @@ final class Region implements MergeHost, Closeable {
     faultInjector.run();
     steps.add(
         () -> {
-          TailResponse response = recordStepBytes(TailExport.answerRequest(holder, request));
+          Region source = address.equals(FORMER_LEADER) ? formerLeader : holder;
+          source.cluster.setEpoch(cluster.getEpoch());
+          TailResponse response = recordStepBytes(TailExport.answerRequest(source, request));
           receivedBytes += ResponseCompression.compressTail(response).getSerializedSize();
           receivedDocumentCount += response.getDocumentsCount();
           next.accept(response);
