@@ -187,6 +187,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <!-- bin/test runs the tests without Surefire. -->
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -251,7 +257,7 @@
   </build>
 
   <profiles>
-    <!-- Error Prone on all code and NullAway on the source. bin/test activates it. -->
+    <!-- Error Prone on all code and NullAway on the source. The job lint.java of bin/test uses it. -->
     <profile>
       <id>lint</id>
       <build>

@@ -10,7 +10,7 @@ import dev.convoy.cli.client.RestClient;
 import dev.convoy.cli.local.Installation;
 import dev.convoy.cli.local.TemporaryCluster;
 import dev.convoy.model.Json;
-import dev.convoy.system.fixture.AotCaches;
+import dev.convoy.system.fixture.MemberJvmOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -97,7 +97,7 @@ class CommandLineTest {
 
   private Process startCommand(String... arguments) throws IOException {
     List<String> command = new ArrayList<>(Installation.getJavaCommand());
-    AotCaches.prepareOnce();
+    MemberJvmOptions.setDefault();
     command.add("-XX:TieredStopAtLevel=1");
     command.add(
         "-D%s=%s"

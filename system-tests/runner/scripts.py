@@ -1,0 +1,109 @@
+"""The reproduction scripts. That of an open bug is expected to fail, and that of a fixed bug to pass."""
+import dataclasses
+import enum
+import pathlib
+import re
+import sys
+
+from .build import RELEASE_COMMITS, build_release
+from .installation import Installation
+from .jobs import Job, JobContext, Result, Selection, Status
+from .paths import CASES_DIRECTORY, ROOT_DIRECTORY
+
+MAX_ATTEMPT_COUNT = 3
+TIMEOUT_SECONDS = 1200
+RACY_MARKER = "This case depends on timing."
+# These scripts depend on the speed or the memory use of fully compiled code.
+PLAIN_JVM_DIRECTORIES = ("memory", "overload", "stalls")
+
+
+class Outcome(enum.Enum):
+    CORRECT = (0, "OK")
+    VIOLATION = (1, "VIOLATION")
+    SETUP_ERROR = (2, "SETUP ERROR")
+    SKIPPED = (3, "SKIPPED")
+
+
+@dataclasses.dataclass(frozen=True)
+class Bug:
+    id: str
+    status: str
+    journal_file: pathlib.Path
+    scripts: list[pathlib.Path]
+
+
+def list_bugs() -> list[Bug]:
+    bugs = []
+    for path in sorted((ROOT_DIRECTORY / "journal/bugs").glob("*.md")):
+        header = re.match(r"# ([a-z]+-\d+)\b.*\n+Status: (open|suspected|fixed|dismissed)\b", path.read_text())
+        if header is None:
+            sys.exit(f"{path} must begin with a title '# ID: ...' and a line 'Status: open|suspected|fixed|dismissed'")
+        bugs.append(Bug(header[1], header[2], path, sorted(CASES_DIRECTORY.glob(f"*/{header[1].replace('-', '_')}_*.py"))))
+    return bugs
+
+
+def list_inconsistencies(bugs: list[Bug]) -> list[str]:
+    """Compares the journal with the scripts and with the known issues of the README."""
+    readme = (ROOT_DIRECTORY / "README.md").read_text()
+    problems = []
+    for bug in bugs:
+        is_listed = f"journal/bugs/{bug.journal_file.name}" in readme
+        if is_listed != (bug.status in ("open", "suspected")):
+            problems.append(f"{bug.id} is {bug.status}, but README.md {'lists' if is_listed else 'does not list'} it")
+        if bug.status == "open" and not bug.scripts:
+            problems.append(f"{bug.id} is open, but has no script")
+    scripts = {path for path in CASES_DIRECTORY.glob("*/*.py") if re.match(r"[a-z]+_\d+_", path.name)}
+    orphans = scripts.difference(*(bug.scripts for bug in bugs))
+    return problems + [f"{path.name} has no journal file" for path in sorted(orphans)]
+
+
+def parse_verdict(exit_status: int, output: str) -> tuple[Outcome, str]:
+    """An exit status counts only with its verdict line, because an uncaught exception also gives status 1."""
+    for outcome in Outcome:
+        expected_status, prefix = outcome.value
+        verdicts = [line for line in output.splitlines() if line.startswith(prefix + ":")]
+        if exit_status == expected_status and verdicts:
+            return outcome, verdicts[-1]
+    return Outcome.SETUP_ERROR, f"exit status {exit_status} without a verdict"
+
+
+class ScriptJob(Job):
+    needs_ports = True
+
+    def __init__(self, bug: Bug, script: pathlib.Path, installation: Installation) -> None:
+        self.name = f"cases.{script.parent.name}.{bug.id}.{script.stem[len(bug.id) + 1:]}"
+        self.is_open, self.script, self.installation = bug.status == "open", script, installation
+
+    def run(self, context: JobContext) -> list[Result]:
+        return [Result(self.name, *self.check_script(context))]
+
+    def check_script(self, context: JobContext) -> tuple[Status, str]:
+        """A violation is final, so no repetition can hide one."""
+        source = self.script.read_text()
+        launcher = self.installation.launcher if self.script.parent.name in PLAIN_JVM_DIRECTORIES else self.installation.fast_launcher
+        environment = {"CONVOY": str(launcher), "BASE_PORT": str(context.base_port), "PYTHONPATH": str(CASES_DIRECTORY / "lib"),
+                       "PYTHONDONTWRITEBYTECODE": "1"}
+        for variable, commit in RELEASE_COMMITS.items():
+            release_launcher = build_release(commit)
+            if release_launcher:
+                environment[variable] = str(release_launcher)
+            elif variable in source:
+                return Status.SKIPPED, f"the Git history lacks commit {commit}"
+        for attempt in range(1, MAX_ATTEMPT_COUNT + 1):
+            outcome, verdict = parse_verdict(*context.run_process([sys.executable, self.script], ROOT_DIRECTORY, environment, TIMEOUT_SECONDS))
+            if attempt > 1:
+                verdict = f"(attempt {attempt}) {verdict}"
+            if outcome is Outcome.SKIPPED:
+                return Status.SKIPPED, verdict
+            if outcome is Outcome.VIOLATION:
+                return (Status.SKIPPED, f"expected failure: {verdict}") if self.is_open else (Status.FAILED, verdict)
+            if outcome is Outcome.CORRECT and not self.is_open:
+                return Status.PASSED, verdict
+            if outcome is Outcome.CORRECT and RACY_MARKER in source:
+                return Status.SKIPPED, f"race not hit: {verdict}"
+        return Status.FAILED, ("the journal lists this bug as open, but it does not show; " if outcome is Outcome.CORRECT else "") + verdict
+
+
+def list_script_jobs(selection: Selection, installation: Installation) -> list[Job]:
+    jobs = (ScriptJob(bug, script, installation) for bug in list_bugs() for script in bug.scripts)
+    return [job for job in jobs if selection.includes(job.name)]
