@@ -269,7 +269,7 @@ final class SearchExecutionTest {
         .hasMessageContaining(cause);
   }
 
-  private static WriteItem createItem(String id, String source) {
+  static WriteItem createItem(String id, String source) {
     return InMemoryShard.createItem(WriteItem.Type.INDEX, id, source);
   }
 }

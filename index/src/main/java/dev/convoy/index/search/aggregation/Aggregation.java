@@ -6,7 +6,9 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a request's aggregation tree.
@@ -26,6 +28,17 @@ interface Aggregation {
   /** Returns the metrics by which a parent can order its buckets. */
   default List<String> listMetricNames() {
     return List.of();
+  }
+
+  /**
+   * Returns the accessor of a metric, or null if there is none of that name.
+   *
+   * @param metricName null selects the only metric
+   */
+  default @Nullable ToDoubleFunction<State> findMetric(@Nullable String metricName) {
+    List<String> names = listMetricNames();
+    String selected = metricName == null && names.size() == 1 ? names.getFirst() : metricName;
+    return selected != null && names.contains(selected) ? state -> state.getMetric(selected) : null;
   }
 
   default boolean readsUnmatchedDocuments() {

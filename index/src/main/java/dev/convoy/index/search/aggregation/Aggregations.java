@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The named aggregations of a request, or those below one bucket aggregation. */
@@ -82,8 +83,13 @@ public final class Aggregations {
   }
 
   Bucket createBucket(SearchBudget budget) {
+    budget.reserveBytes((aggregations.size() + 1L) * STATE_BYTES);
+    return createEmptyBucket();
+  }
+
+  /** Reserves no memory, so a request may call it only a bounded number of times. */
+  Bucket createEmptyBucket() {
     var states = new State[aggregations.size()];
-    budget.reserveBytes((states.length + 1L) * STATE_BYTES);
     Arrays.setAll(states, i -> aggregations.get(i).createState());
     return new Bucket(names, states);
   }
@@ -97,19 +103,46 @@ public final class Aggregations {
     return new BucketBatch(collectors, shard.budget);
   }
 
-  /** Returns the accessor of an {@code order} path: {@code name} or {@code name.metric}. */
+  /**
+   * Returns the accessor of an {@code order} path: {@code name}, {@code name.metric} or {@code
+   * name[metric]}, after any number of {@code filter>}.
+   */
   ToDoubleFunction<Bucket> resolveMetric(String path) {
+    ToDoubleFunction<Bucket> metric = findMetric(path);
+    if (metric == null) {
+      throw Options.createError("[order] path [" + path + "] names no metric of a sub-aggregation");
+    }
+    return metric;
+  }
+
+  @Nullable ToDoubleFunction<Bucket> findMetric(String path) {
     for (int i = 0; i < names.size(); i++) {
-      List<String> metricNames = aggregations.get(i).listMetricNames();
-      for (String metricName : metricNames) {
-        if (path.equals(names.get(i) + "." + metricName)
-            || (path.equals(names.get(i)) && metricNames.size() == 1)) {
-          int childIndex = i;
-          return bucket -> bucket.getChild(childIndex).getMetric(metricName);
-        }
+      ToDoubleFunction<State> metric =
+          path.startsWith(names.get(i))
+              ? findMetric(aggregations.get(i), path.substring(names.get(i).length()))
+              : null;
+      if (metric != null) {
+        int childIndex = i;
+        return bucket -> metric.applyAsDouble(bucket.getChild(childIndex));
       }
     }
-    throw Options.createError("[order] path [" + path + "] names no metric of a sub-aggregation");
+    return null;
+  }
+
+  private static @Nullable ToDoubleFunction<State> findMetric(
+      Aggregation aggregation, String suffix) {
+    if (suffix.isEmpty()) {
+      return aggregation.findMetric(null);
+    }
+    if (suffix.startsWith(".")) {
+      return aggregation.findMetric(suffix.substring(1));
+    }
+    if (suffix.startsWith("[") && suffix.endsWith("]")) {
+      return aggregation.findMetric(suffix.substring(1, suffix.length() - 1));
+    }
+    return suffix.startsWith(">") && aggregation instanceof FilterAggregation filter
+        ? filter.findChildMetric(suffix.substring(1))
+        : null;
   }
 
   private static Aggregations parseLevel(JsonNode parent, long nowMillis, int depth) {

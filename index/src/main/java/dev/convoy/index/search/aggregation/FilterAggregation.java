@@ -7,8 +7,10 @@ import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.QuerySize;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Scorer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** One bucket with the documents that match a query. */
@@ -27,6 +29,17 @@ final class FilterAggregation extends BucketAggregation {
   @Override
   public List<String> listMetricNames() {
     return List.of("doc_count");
+  }
+
+  /** Returns the accessor of an {@code order} path below this filter, or null. */
+  @Nullable ToDoubleFunction<State> findChildMetric(String path) {
+    ToDoubleFunction<Bucket> metric = children.findMetric(path);
+    if (metric == null) {
+      return null;
+    }
+    Bucket emptyBucket = children.createEmptyBucket();
+    return state ->
+        metric.applyAsDouble(((Buckets) state).bucketsByKey.getOrDefault(KEY, emptyBucket));
   }
 
   @Override

@@ -10,10 +10,12 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.LongsRef;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -52,6 +54,17 @@ final class PercentilesAggregation implements Aggregation {
     source.resolve(lookup);
   }
 
+  /** A metric is one of {@link #percents}, in any notation. */
+  @Override
+  public @Nullable ToDoubleFunction<State> findMetric(@Nullable String metricName) {
+    int index =
+        metricName == null
+            ? (percents.length == 1 ? 0 : -1)
+            : Arrays.binarySearch(
+                percents, Options.parseDecimal("order", metricName).doubleValue());
+    return index < 0 ? null : state -> ((Distribution) state).getPercentile(index);
+  }
+
   @Override
   public State createState() {
     return new Distribution();
@@ -88,6 +101,20 @@ final class PercentilesAggregation implements Aggregation {
     private int droppedBitCount;
     private long totalCount;
     private int reservedValueCount;
+
+    /** The last result of {@link #getPercentile}, which sorting asks for in each comparison. */
+    private @Nullable Percentile cachedPercentile;
+
+    private record Percentile(int index, long totalCount, double value) {}
+
+    double getPercentile(int index) {
+      if (cachedPercentile == null
+          || cachedPercentile.index != index
+          || cachedPercentile.totalCount != totalCount) {
+        cachedPercentile = new Percentile(index, totalCount, computePercentiles()[index]);
+      }
+      return cachedPercentile.value;
+    }
 
     void addValue(long bits, long count, SearchBudget budget) {
       totalCount += count;

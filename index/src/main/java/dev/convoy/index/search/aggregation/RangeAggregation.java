@@ -7,6 +7,7 @@ import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,13 +25,22 @@ final class RangeAggregation extends BucketAggregation {
   private final boolean keyed;
 
   /** {@code index} is the range's position in the request, and the key of its bucket. */
-  private record Range(long index, @Nullable String label, double from, double to) {
-    /** The bounds are rounded like the field's values, so that 0.1 is in a range from 0.1. */
+  private record Range(long index, @Nullable String label, Bound from, Bound to) {
     boolean contains(FieldType fieldType, long storedValue) {
-      double value = fieldType.decodeDouble(storedValue);
-      return fieldType == FieldType.FLOAT
-          ? (value >= (float) from && value < (float) to)
-          : (value >= from && value < to);
+      return from.isReachedBy(fieldType, storedValue) && !to.isReachedBy(fieldType, storedValue);
+    }
+  }
+
+  /** {@code exactValue} is set for an integer field, if {@code value} may have been rounded. */
+  private record Bound(double value, @Nullable BigDecimal exactValue) {
+    /** The bound is rounded like the field's values, so that 0.1 is in a range from 0.1. */
+    boolean isReachedBy(FieldType fieldType, long storedValue) {
+      double decoded = fieldType.decodeDouble(storedValue);
+      // Rounding preserves the order, so it can only make different numbers equal.
+      if (exactValue != null && decoded == value) {
+        return BigDecimal.valueOf(storedValue).compareTo(exactValue) >= 0;
+      }
+      return decoded >= (fieldType == FieldType.FLOAT ? (float) value : value);
     }
   }
 
@@ -96,16 +106,16 @@ final class RangeAggregation extends BucketAggregation {
       String key =
           range.label != null
               ? range.label
-              : formatBound(context, range.from) + "-" + formatBound(context, range.to);
+              : formatBound(context, range.from.value) + "-" + formatBound(context, range.to.value);
       context.startBucket(keyed ? key : null);
       if (!keyed) {
         context.json.writeStringProperty("key", key);
       }
-      if (Double.isFinite(range.from)) {
-        source.renderMetric(context, "from", range.from);
+      if (Double.isFinite(range.from.value)) {
+        source.renderMetric(context, "from", range.from.value);
       }
-      if (Double.isFinite(range.to)) {
-        source.renderMetric(context, "to", range.to);
+      if (Double.isFinite(range.to.value)) {
+        source.renderMetric(context, "to", range.to.value);
       }
       buckets.getOrCreateBucket(range.index, context.budget).renderAndClose(context);
     }
@@ -125,14 +135,22 @@ final class RangeAggregation extends BucketAggregation {
           new Range(
               ranges.size(),
               range.findString("key"),
-              range.has("from")
-                  ? source.parseBound(field, range.get("from"))
-                  : Double.NEGATIVE_INFINITY,
-              range.has("to")
-                  ? source.parseBound(field, range.get("to"))
-                  : Double.POSITIVE_INFINITY));
+              parseBound(field, range, "from", Double.NEGATIVE_INFINITY),
+              parseBound(field, range, "to", Double.POSITIVE_INFINITY)));
     }
-    ranges.sort(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to));
+    ranges.sort(
+        Comparator.<Range>comparingDouble(range -> range.from.value)
+            .thenComparingDouble(range -> range.to.value));
     return ranges;
+  }
+
+  private Bound parseBound(MappedField field, Options range, String key, double defaultValue) {
+    if (!range.has(key)) {
+      return new Bound(defaultValue, null);
+    }
+    double value = source.parseBound(field, range.get(key));
+    boolean mayBeRounded =
+        field.type().isIntegral() && Math.abs(value) >= 0x1p53 && Math.abs(value) <= 0x1p63;
+    return new Bound(value, mayBeRounded ? Options.parseDecimal(key, range.getString(key)) : null);
   }
 }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.text.BreakIterator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,9 +23,12 @@ import java.util.stream.Stream;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.uhighlight.DefaultPassageFormatter;
+import org.apache.lucene.search.uhighlight.FieldHighlighter;
+import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
 import org.apache.lucene.search.uhighlight.LengthGoalBreakIterator;
 import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageFormatter;
+import org.apache.lucene.search.uhighlight.PassageScorer;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
 import org.apache.lucene.search.uhighlight.WholeBreakIterator;
 import tools.jackson.core.JsonParser;
@@ -56,10 +60,10 @@ public final class Highlighter {
       new Highlighter(MissingNode.getInstance(), Mapping.EMPTY, MatchNoDocsQuery.INSTANCE);
 
   private final Query query;
-  private final List<FieldHighlighter> fields = new ArrayList<>();
+  private final List<HighlightedField> fields = new ArrayList<>();
 
   /** {@code sourcePath} differs from {@code name} for a multi-field. */
-  private record FieldHighlighter(
+  private record HighlightedField(
       String name,
       String sourcePath,
       int ignoreAbove,
@@ -109,7 +113,7 @@ public final class Highlighter {
       collectValues(parser, "", valuesByPath, budget);
     }
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
-    for (FieldHighlighter field : fields) {
+    for (HighlightedField field : fields) {
       List<String> fragments =
           valuesByPath.getOrDefault(field.sourcePath, List.of()).stream()
               .filter(value -> value.length() <= field.ignoreAbove)
@@ -133,13 +137,15 @@ public final class Highlighter {
     }
     var _ = options.getChoice("type", "unified");
     int fragmentCount = options.getCount("number_of_fragments", 5);
-    int fragmentSize = options.getCount("fragment_size", 100);
+    // Lucene adds the size to an offset, which must not overflow.
+    int fragmentSize = Math.min(options.getCount("fragment_size", 100), MAX_ANALYZED_CHARACTERS);
     boolean isText = field.type() == FieldType.TEXT;
     boolean requiresFieldMatch = options.getBoolean("require_field_match", true);
     String preTag = readTag(options, "pre_tags", "<em>");
     String postTag = readTag(options, "post_tags", "</em>");
     boolean escapesHtml = options.getChoice("encoder", "default", "html").equals("html");
-    UnifiedHighlighter highlighter =
+    boolean isFragmented = isText && fragmentCount > 0;
+    UnifiedHighlighter.Builder builder =
         UnifiedHighlighter.builderWithoutSearcher(
                 isText ? field.getAnalyzer() : Analyzers.getByName(Analyzers.KEYWORD))
             .withFieldMatcher(queried -> !requiresFieldMatch || queried.equals(name))
@@ -147,24 +153,24 @@ public final class Highlighter {
             .withMaxNoHighlightPassages(0)
             .withFormatter(
                 new FragmentFormatter(
-                    new DefaultPassageFormatter(preTag, postTag, "", escapesHtml)))
+                    new DefaultPassageFormatter(preTag, postTag, "", escapesHtml),
+                    isFragmented ? fragmentSize : 0))
             .withBreakIterator(
                 () ->
-                    isText && fragmentCount > 0
+                    isFragmented
                         ? LengthGoalBreakIterator.createClosestToLength(
                             BreakIterator.getSentenceInstance(Locale.ROOT), fragmentSize, 0f)
-                        : new WholeBreakIterator())
-            .build();
+                        : new WholeBreakIterator());
     String parent = name.substring(0, Math.max(0, name.lastIndexOf('.')));
     String sourcePath = mapping.findField(parent) == null ? name : parent;
     fields.add(
-        new FieldHighlighter(
+        new HighlightedField(
             name,
             sourcePath,
             field.ignoreAbove(),
             fragmentCount,
             preTag.length() + postTag.length(),
-            highlighter));
+            new SingleValueHighlighter(builder)));
   }
 
   private static String readTag(Options options, String key, String defaultTag) {
@@ -173,7 +179,7 @@ public final class Highlighter {
     return tag;
   }
 
-  private Stream<String> findFragments(FieldHighlighter field, String value, SearchBudget budget) {
+  private Stream<String> findFragments(HighlightedField field, String value, SearchBudget budget) {
     budget.checkDeadline();
     String text = value.substring(0, Math.min(value.length(), MAX_ANALYZED_CHARACTERS));
     try (SearchBudget analysisBudget = budget.createChild()) {
@@ -217,19 +223,31 @@ public final class Highlighter {
     }
   }
 
-  /** Returns a {@code String[]} with one element per passage. */
-  private static final class FragmentFormatter extends PassageFormatter {
-    private final DefaultPassageFormatter formatter;
-
-    FragmentFormatter(DefaultPassageFormatter formatter) {
-      this.formatter = formatter;
+  /** Ends no passage at a NUL character, which Lucene takes for the separator of two values. */
+  private static final class SingleValueHighlighter extends UnifiedHighlighter {
+    SingleValueHighlighter(Builder builder) {
+      super(builder);
     }
 
     @Override
-    public Object format(Passage[] passages, String content) {
-      return Stream.of(passages)
-          .map(passage -> formatter.format(new Passage[] {passage}, content).strip())
-          .toArray(String[]::new);
+    protected FieldHighlighter newFieldHighlighter(
+        String field,
+        FieldOffsetStrategy offsets,
+        BreakIterator splittingIterator,
+        PassageScorer scorer,
+        int maxPassageCount,
+        int maxUnmatchedPassageCount,
+        PassageFormatter formatter,
+        Comparator<Passage> order) {
+      return super.newFieldHighlighter(
+          field,
+          offsets,
+          getBreakIterator(field),
+          scorer,
+          maxPassageCount,
+          maxUnmatchedPassageCount,
+          formatter,
+          order);
     }
   }
 }
