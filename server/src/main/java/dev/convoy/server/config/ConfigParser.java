@@ -6,6 +6,8 @@ import dev.convoy.server.config.NodeConfig.Limits;
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
 import dev.convoy.server.config.NodeConfig.Prices;
 import io.netty.util.NetUtil;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,12 +42,16 @@ public final class ConfigParser {
   }
 
   private static JsonNode readTree(byte[] yaml) {
-    try (JsonParser parser = YAML.createParser(new String(yaml, StandardCharsets.UTF_8))) {
+    try (JsonParser parser =
+        YAML.createParser(
+            StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(yaml)).toString())) {
       JsonNode root = parser.nextToken() == null ? YAML.nullNode() : readValue(parser);
       if (parser.nextToken() != null) {
         throw new ConfigException("the file must hold one YAML document");
       }
       return root;
+    } catch (CharacterCodingException _) {
+      throw new ConfigException("the file is not valid UTF-8; save it in that encoding");
     } catch (JacksonException malformed) {
       // The indented lines of the parser's message quote the file, which may hold a secret.
       String problem =
@@ -93,7 +99,7 @@ public final class ConfigParser {
         root.getName("cluster_name", "convoy"),
         root.getName("node_name", "node-0"),
         root.getName("zone", "default"),
-        baseDirectory.resolve(root.getString("data_dir", "convoy-data")),
+        root.getPath("data_dir", baseDirectory, "convoy-data"),
         root.getBoolean("holds_data", true),
         http,
         transport,

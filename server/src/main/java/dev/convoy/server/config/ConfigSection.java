@@ -2,6 +2,8 @@ package dev.convoy.server.config;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Quantities;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +87,19 @@ final class ConfigSection {
       throw createError(key, "must be a single, non-empty value");
     }
     return node.path(key).asString();
+  }
+
+  /** Refuses what a shell would expand: taken literally, it would name a new, empty directory. */
+  Path getPath(String key, Path baseDirectory, String defaultValue) {
+    String path = getString(key, defaultValue);
+    if (path.startsWith("~") || path.startsWith("$") || path.contains("${")) {
+      throw createError(key, "must not use ~ or a variable, because neither is expanded");
+    }
+    try {
+      return baseDirectory.resolve(path);
+    } catch (InvalidPathException invalid) {
+      throw createError(key, "is not a valid path: " + invalid.getReason());
+    }
   }
 
   String getName(String key, @Nullable String defaultValue) {

@@ -37,15 +37,15 @@ public record SecurityConfig(
             .toList();
     boolean hasDirectory = section.hasKey("directory");
     boolean enabled = section.getBoolean("enabled", hasDirectory || !exposedHosts.isEmpty());
-    Path directory = baseDirectory.resolve(section.getString("directory", "."));
+    Path directory = section.getPath("directory", baseDirectory, ".");
     var config =
         new SecurityConfig(
             section.getBoolean("transport_tls", enabled),
             section.getBoolean("http_tls", enabled),
             section.getBoolean("authentication", enabled),
             directory,
-            directory.resolve(section.getString("http_certificate", CERTIFICATE_FILE)),
-            directory.resolve(section.getString("http_private_key", PRIVATE_KEY_FILE)),
+            section.getPath("http_certificate", directory, CERTIFICATE_FILE),
+            section.getPath("http_private_key", directory, PRIVATE_KEY_FILE),
             Stream.of(section.getString("trusted_clusters", "").split(",", -1))
                 .map(String::strip)
                 .filter(name -> !name.isEmpty())

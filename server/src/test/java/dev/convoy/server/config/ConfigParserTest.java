@@ -1,5 +1,6 @@
 package dev.convoy.server.config;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,6 +65,9 @@ class ConfigParserTest {
           controllers: [{name: a}]                | [controllers.0.address] is required
           controllers: [{name: a, address: b}]    | must be host:port
           data_dir:                               | [data_dir] has no value
+          data_dir: ~/data                        | [data_dir] must not use ~ or a variable
+          data_dir: /srv/${DATA}                  | [data_dir] must not use ~ or a variable
+          security: {directory: $HOME/keys}       | [security.directory] must not use ~
           holds_data: maybe                       | must be true or false
           limits: {max_body_size: 10}             | [limits.max_body_size] must be a size
           {zone: a, zone: b}                      | Duplicate
@@ -74,6 +78,12 @@ class ConfigParserTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expected)
         .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void refusesAnotherEncoding() {
+    assertThatThrownBy(() -> ConfigParser.parse("data_dir: troms\u00f8".getBytes(ISO_8859_1), BASE))
+        .hasMessageContaining("not valid UTF-8");
   }
 
   @Test
