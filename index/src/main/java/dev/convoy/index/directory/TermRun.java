@@ -5,7 +5,6 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -178,12 +177,7 @@ final class TermRun implements Closeable {
     if (start < 0 || end - start < CHECKSUM_BYTES) {
       throw new CorruptDataException(path + " has no block from offset " + start + " to " + end);
     }
-    byte[] block;
-    try {
-      block = file.readRange(start, end);
-    } catch (EOFException truncated) {
-      throw new CorruptDataException(path + " ends before offset " + end);
-    }
+    byte[] block = file.readRange(start, end);
     int length = block.length - CHECKSUM_BYTES;
     if (new ByteReader(block, length, CHECKSUM_BYTES).readLong()
         != computeChecksum(block, length, start)) {

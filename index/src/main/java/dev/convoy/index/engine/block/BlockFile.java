@@ -5,12 +5,11 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.format.VersionRange;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * An open file of a {@link BlockFileWriter}. Thread-safe.
  *
  * <p>The file is not mapped. Each block is one positional read of exactly its bytes, whose checksum
- * is verified every time. Damage and read errors throw {@link CorruptDataException}.
+ * is verified every time. Damage throws {@link CorruptDataException}, and a read error that may
+ * pass throws {@link UncheckedIOException}.
  */
 public final class BlockFile implements Closeable {
   private static final VersionRange READABLE_VERSIONS =
@@ -77,18 +77,11 @@ public final class BlockFile implements Closeable {
 
   /** Returns whether the footer of {@code path} has this format's magic number. */
   public static boolean hasMagicNumber(Path path) throws IOException {
-    try (FileChannel file = FileChannel.open(path)) {
-      ByteBuffer magic = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-      long offset = Math.max(0, file.size() - 2 * Integer.BYTES);
-      try {
-        file.read(magic, offset);
-      } catch (ClosedChannelException interrupted) {
-        throw interrupted;
-      } catch (IOException failure) {
-        throw new CorruptDataException(
-            "segment file %s: cannot read offset %d: %s".formatted(path, offset, failure));
-      }
-      return magic.getInt(0) == BlockFileWriter.MAGIC;
+    try (var file = new ColdFile(path)) {
+      long offset = file.getSizeBytes() - 2 * Integer.BYTES;
+      return offset >= 0
+          && (int) BitUtil.VH_LE_INT.get(file.readRange(offset, offset + Integer.BYTES), 0)
+              == BlockFileWriter.MAGIC;
     }
   }
 
@@ -263,10 +256,8 @@ public final class BlockFile implements Closeable {
       return file.readRange(start, end);
     } catch (ClosedChannelException closed) {
       throw new IllegalStateException(path + " is closed", closed);
-    } catch (EOFException truncated) {
-      throw createError("truncated before offset " + end);
-    } catch (IOException failure) {
-      throw createError("cannot read offset " + start + ": " + failure);
+    } catch (IOException unavailable) {
+      throw new UncheckedIOException(unavailable);
     }
   }
 }

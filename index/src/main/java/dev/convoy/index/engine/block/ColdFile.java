@@ -1,7 +1,7 @@
 package dev.convoy.index.engine.block;
 
+import dev.convoy.model.CorruptDataException;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -23,6 +24,12 @@ public final class ColdFile implements Closeable {
 
   /** About 100 MB of pages. */
   private static final ColdRanges SHARED_RANGES = new ColdRanges(16_384);
+
+  /**
+   * The values of {@code errno} that blame the stored bytes: EIO, and Linux's ENODATA, EBADMSG,
+   * EILSEQ and EUCLEAN. Any other, such as ENOMEM or ETIMEDOUT, may pass.
+   */
+  private static final Set<Integer> DAMAGE_ERRORS = Set.of(5, 61, 74, 84, 117);
 
   private static final Cleaner CLEANER = Cleaner.create();
 
@@ -60,7 +67,10 @@ public final class ColdFile implements Closeable {
     return sizeBytes;
   }
 
-  /** Throws {@link EOFException} if the file ends before {@code end}. */
+  /**
+   * @throws CorruptDataException if the file ends before {@code end}, or a sector is unreadable
+   * @throws IOException if the file is unavailable, which says nothing about its bytes
+   */
   public byte[] readRange(long start, long end) throws IOException {
     byte[] bytes = new byte[Math.toIntExact(end - start)];
     if (!tryRetain()) {
@@ -97,7 +107,11 @@ public final class ColdFile implements Closeable {
       int length = Math.min(bytes.length - offset, SystemCalls.MAX_READ_BYTES);
       int count = SystemCalls.readBytes(descriptor, start + offset, bytes, offset, length);
       if (count == 0) {
-        throw new EOFException(path + " ends before offset " + (start + bytes.length));
+        throw new CorruptDataException(
+            path + " is truncated before offset " + (start + bytes.length));
+      } else if (DAMAGE_ERRORS.contains(-count)) {
+        throw new CorruptDataException(
+            "%s: cannot read offset %d: errno %d".formatted(path, start + offset, -count));
       } else if (count < 0 && count != -SystemCalls.EINTR) {
         throw createError("pread", count);
       }

@@ -3,7 +3,7 @@ package dev.convoy.index.engine.block;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.EOFException;
+import dev.convoy.model.CorruptDataException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
@@ -53,7 +53,7 @@ class ColdFileTest {
     assertThat(Thread.interrupted()).isTrue();
     assertThat(first).containsExactly(content[0]);
     assertThatThrownBy(() -> file.readRange(10, content.length + 1L))
-        .isInstanceOf(EOFException.class);
+        .isInstanceOf(CorruptDataException.class);
 
     file.close();
     file.close();
