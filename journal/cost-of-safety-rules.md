@@ -40,8 +40,8 @@ That is 39% more CPU time, for 22% fewer bytes and, once sealed, 28% less disk. 
 the compiler. Half of the difference is therefore unexplained, and needs a profile on a quiet machine. Sealing adds 42-47 us with 16 streams and 88-94 us with 400, where the prototypes
 predicted 15. The run's generations are small, so the fixed cost of each shard weighs far more than in an hour's generation.
 
-In the failed run, one follower node sent nothing for 5 s while `_forcemerge` sealed 1,568 shards, so its copies were reported as failed. The cause is unknown. A forced
-compaction starts all its shards at once, which is the first thing to check.
+In the failed run, one follower node sent nothing for 5 s while `_forcemerge` sealed 1,568 shards, so its copies were reported as failed. The likely cause
+is in [reports-7](bugs/reports-7-busy-file-system-stops-all-threads.md).
 
 Creates with ids grew too. Against the first release, live ones cost 1.04 times as much before this work (1.03 inside the retry window) and 1.14 times at e9b0edb. With 15% late events, the ratio went from 1.26 to 1.49.
 
