@@ -28,7 +28,7 @@ def check_timeout(cluster: Cluster) -> tuple[bool, str]:
     if count_log_lines(cluster, "damage of shard"):
         return True, "the node reported damage"
     set_read_error(cluster, path, 0)
-    count = count_documents(port, "accounts")
+    count = count_documents(port, "accounts")[1]
     return count != 200, f"the node reported no damage, and counts {count} of 200 documents"
 
 
