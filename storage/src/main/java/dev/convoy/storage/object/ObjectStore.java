@@ -31,6 +31,6 @@ public interface ObjectStore {
   /** Returns the distinct key prefixes that extend {@code prefix} through the next slash. */
   List<String> listDirectories(String prefix) throws IOException;
 
-  /** Deletes objects. A key that does not exist is no error. */
+  /** Deletes objects, with all their versions. A key that does not exist is no error. */
   void deleteObjects(Collection<String> keys) throws IOException;
 }

@@ -35,10 +35,12 @@ import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.Delete;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
-import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -76,6 +78,9 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
   private final String bucket;
   private final boolean readsInParts;
   private final Semaphore partPermits = new Semaphore(MAX_CONCURRENT_PARTS, true);
+
+  /** Learned from responses, so that a bucket without versioning needs no further permission. */
+  private volatile boolean isVersioned;
 
   public S3ObjectStore(
       URI endpoint, String region, String bucket, String accessKey, String secretKey) {
@@ -125,12 +130,14 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
   @Override
   public void putObject(String key, byte[] content) throws IOException {
     try {
-      client.putObject(
-          request -> request.bucket(bucket).key(key),
-          RequestBody.fromContentProvider(
-              ContentStreamProvider.fromByteArrayUnsafe(content),
-              content.length,
-              "application/octet-stream"));
+      PutObjectResponse response =
+          client.putObject(
+              request -> request.bucket(bucket).key(key),
+              RequestBody.fromContentProvider(
+                  ContentStreamProvider.fromByteArrayUnsafe(content),
+                  content.length,
+                  "application/octet-stream"));
+      detectVersioning(response.versionId());
     } catch (SdkException | UncheckedIOException e) {
       throw createFailure("write", key, e);
     }
@@ -141,6 +148,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
     String firstRange = readsInParts ? formatRange(0, PART_BYTES) : null;
     try (var body =
         client.getObject(request -> request.bucket(bucket).key(key).range(firstRange))) {
+      detectVersioning(body.response().versionId());
       Long length = body.response().contentLength();
       InputStream input = new MinimumRateInputStream(body);
       String range = body.response().contentRange();
@@ -204,18 +212,62 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
 
   @Override
   public void deleteObjects(Collection<String> keys) throws IOException {
-    List<List<ObjectIdentifier>> batches =
-        keys.stream()
-            .map(key -> ObjectIdentifier.builder().key(key).build())
-            .gather(Gatherers.windowFixed(MAX_KEYS_PER_DELETE))
-            .toList();
-    for (List<ObjectIdentifier> batch : batches) {
-      Delete delete = Delete.builder().objects(batch).quiet(true).build();
+    if (!isVersioned) {
+      deleteInBatches(keys.stream().map(key -> identifyVersion(key, null)).toList());
+    }
+    // The response to that deletion can be the first sign of versioning.
+    if (isVersioned) {
+      deleteInBatches(listVersions(Set.copyOf(keys)));
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /** A bucket that has never had versioning reports no version, or the version "null". */
+  private void detectVersioning(@Nullable String versionId) {
+    if (versionId != null && !versionId.equals("null")) {
+      isVersioned = true;
+    }
+  }
+
+  /** Returns every version and delete marker of {@code keys}, with one listing per directory. */
+  private List<ObjectIdentifier> listVersions(Set<String> keys) throws IOException {
+    List<ObjectIdentifier> versions = new ArrayList<>();
+    for (String directory :
+        keys.stream().map(key -> key.substring(0, key.lastIndexOf('/') + 1)).distinct().toList()) {
       try {
-        List<S3Error> errors =
-            client.deleteObjects(request -> request.bucket(bucket).delete(delete)).errors();
-        if (!errors.isEmpty()) {
-          throw new IOException("cannot delete from bucket [" + bucket + "]: " + errors.getFirst());
+        for (ListObjectVersionsResponse page :
+            client.listObjectVersionsPaginator(
+                request -> request.bucket(bucket).prefix(directory))) {
+          page.versions()
+              .forEach(entry -> versions.add(identifyVersion(entry.key(), entry.versionId())));
+          page.deleteMarkers()
+              .forEach(entry -> versions.add(identifyVersion(entry.key(), entry.versionId())));
+        }
+      } catch (SdkException | UncheckedIOException e) {
+        throw createFailure("list the versions under", directory, e);
+      }
+    }
+    return versions.stream().filter(version -> keys.contains(version.key())).toList();
+  }
+
+  private void deleteInBatches(List<ObjectIdentifier> objects) throws IOException {
+    for (List<ObjectIdentifier> batch :
+        objects.stream().gather(Gatherers.windowFixed(MAX_KEYS_PER_DELETE)).toList()) {
+      Delete delete = Delete.builder().objects(batch).build();
+      try {
+        DeleteObjectsResponse response =
+            client.deleteObjects(request -> request.bucket(bucket).delete(delete));
+        if (response.deleted().stream()
+            .anyMatch(entry -> Boolean.TRUE.equals(entry.deleteMarker()))) {
+          isVersioned = true;
+        }
+        if (!response.errors().isEmpty()) {
+          throw new IOException(
+              "cannot delete from bucket [" + bucket + "]: " + response.errors().getFirst());
         }
       } catch (SdkException | UncheckedIOException e) {
         throw createFailure("delete", batch.getFirst().key(), e);
@@ -223,9 +275,8 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
     }
   }
 
-  @Override
-  public void close() {
-    client.close();
+  private static ObjectIdentifier identifyVersion(String key, @Nullable String versionId) {
+    return ObjectIdentifier.builder().key(key).versionId(versionId).build();
   }
 
   private byte[] readParts(String key, InputStream firstPart, int byteCount) throws IOException {

@@ -3,6 +3,7 @@ package dev.convoy.storage.object;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -48,6 +49,25 @@ class S3ObjectStoreTest {
 
     assertThatThrownBy(() -> store.getObject("key", 100))
         .isExactlyInstanceOf(expectsAccessDenied ? AccessDeniedException.class : IOException.class);
+  }
+
+  @Test
+  void deletionFailsIfTheVersionsBehindItsMarkerCannotBeListed() {
+    server.createContext(
+        "/bucket",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("GET")) {
+            sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+          } else {
+            sendResponse(
+                exchange,
+                200,
+                "<DeleteResult><Deleted><DeleteMarker>true</DeleteMarker></Deleted></DeleteResult>");
+          }
+        });
+
+    assertThatThrownBy(() -> store.deleteObjects(List.of("a/key")))
+        .hasMessageContaining("cannot list the versions under [a/]");
   }
 
   @Test
@@ -153,14 +173,15 @@ class S3ObjectStoreTest {
   }
 
   private void respondWith(int status, String xml) {
-    server.createContext(
-        "/",
-        exchange -> {
-          byte[] body = xml.getBytes(StandardCharsets.UTF_8);
-          exchange.sendResponseHeaders(status, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
+    server.createContext("/", exchange -> sendResponse(exchange, status, xml));
+  }
+
+  private static void sendResponse(HttpExchange exchange, int status, String xml)
+      throws IOException {
+    byte[] body = xml.getBytes(StandardCharsets.UTF_8);
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+    exchange.close();
   }
 
   private S3ObjectStore createStore(boolean readsInParts) {

@@ -12,6 +12,7 @@ import dev.convoy.storage.object.ObjectStore;
 import dev.convoy.storage.object.S3ObjectStore;
 import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -24,6 +25,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 
 /** Runs the client, and a cluster's bootstrap, repair and cleanup, against two S3 servers. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -55,6 +64,47 @@ class ObjectStoreTest {
       cluster.getControl().up();
       verifyStore(minio.config());
     }
+  }
+
+  @Test
+  @Order(3)
+  void deletesEveryVersionInAVersionedBucket(@TempDir Path directory) throws IOException {
+    try (MinioServer minio = MinioServer.start(directory);
+        S3Client admin = createAdminClient(minio.config());
+        S3ObjectStore writer = StoreModule.createClient(minio.config());
+        S3ObjectStore restarted = StoreModule.createClient(minio.config())) {
+      String bucket = minio.config().bucket();
+      writer.putObject("a/unversioned", new byte[1]);
+      admin.putBucketVersioning(
+          request ->
+              request
+                  .bucket(bucket)
+                  .versioningConfiguration(
+                      versioning -> versioning.status(BucketVersioningStatus.ENABLED)));
+      for (String key : List.of("a/twice", "a/twice", "a/twice-kept", "b/once")) {
+        writer.putObject(key, new byte[1]);
+      }
+
+      writer.deleteObjects(List.of("a/twice", "a/unversioned", "a/missing"));
+      restarted.deleteObjects(List.of("b/once"));
+
+      var remaining = admin.listObjectVersions(request -> request.bucket(bucket));
+      assertThat(remaining.versions()).map(ObjectVersion::key).containsExactly("a/twice-kept");
+      assertThat(remaining.deleteMarkers()).isEmpty();
+    }
+  }
+
+  private static S3Client createAdminClient(ObjectStoreConfig config) {
+    return S3Client.builder()
+        .endpointOverride(URI.create(config.endpoint()))
+        .region(Region.of(config.region()))
+        .credentialsProvider(
+            StaticCredentialsProvider.create(
+                AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
+        .defaultsMode(DefaultsMode.STANDARD)
+        .forcePathStyle(true)
+        .addPlugin(LegacyMd5Plugin.create())
+        .build();
   }
 
   private static void verifyStore(ObjectStoreConfig config) throws IOException {
