@@ -21,6 +21,7 @@ final class InMemoryObjectStore implements ObjectStore {
   final Map<String, byte[]> objects = new ConcurrentHashMap<>();
   final Queue<String> writtenKeys = new ConcurrentLinkedQueue<>();
   final Queue<String> readKeys = new ConcurrentLinkedQueue<>();
+  final AtomicInteger listingCount = new AtomicInteger();
   final AtomicInteger directoryListingCount = new AtomicInteger();
   final Set<String> undeletableKeys = ConcurrentHashMap.newKeySet();
   final Set<String> archivedKeys = ConcurrentHashMap.newKeySet();
@@ -44,6 +45,7 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public Map<String, Long> listObjects(String prefix) {
+    listingCount.incrementAndGet();
     return objects.entrySet().stream()
         .filter(object -> object.getKey().startsWith(prefix))
         .collect(

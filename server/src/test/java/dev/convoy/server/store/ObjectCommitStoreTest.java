@@ -155,6 +155,17 @@ class ObjectCommitStoreTest {
   }
 
   @Test
+  void importNeedsNoListingOfTheLeadersBucket() throws Exception {
+    StoredCommit remote = uploadCommit(primary, createCommit(1));
+    home.store.listingCount.set(0);
+
+    var imported = follower.importCommit(SHARD, 1, "home", remote, HighWaterMarks.EMPTY);
+
+    assertThat(imported.get().getEnd()).isEqualTo(1);
+    assertThat(home.store.listingCount).hasValue(0);
+  }
+
+  @Test
   void oneRepairReplacesEveryArchivedChunk() throws Exception {
     TestCommit commit = new TestCommit(1, List.of(createFile("a", 10), createFile("b", 10)));
     String manifestKey = uploadCommit(primary, commit).getManifestKey();

@@ -71,6 +71,25 @@ class CatalogFailoverTest {
   }
 
   @Test
+  void mergedPolicyDeletesNothingUntilItIsPutAgain() {
+    home.put("/_ilm/policy/keep", formatPolicy("365d"));
+    home.put("/orders/_settings", Map.of("index.lifecycle.name", "keep"));
+    waitUntilAsserted(() -> assertThat(east.get("/orders/_settings").toString()).contains("keep"));
+    control.partition("home", "east");
+    home.put("/_ilm/policy/keep", formatPolicy("1d"));
+    control.kill("home");
+
+    waitUntilAsserted(() -> east.get("/_failover/writable"));
+
+    waitUntilAsserted(
+        () -> assertThat(west.get("/_cluster/health").toString()).contains("[orders] is held"));
+    assertThat(east.get("/*/_ilm/explain?only_errors=true").required("indices").propertyNames())
+        .containsExactly("orders");
+    waitUntilAsserted(() -> east.put("/_ilm/policy/keep", formatPolicy("1ms")));
+    waitUntilAsserted(() -> assertThat(west.send("GET", "/orders", null).status()).isEqualTo(404));
+  }
+
+  @Test
   void writeAfterForcedPromotionVoidsDeletionThatTheMajorityApplied() {
     control.partition("east", "home");
     control.partition("east", "west");
