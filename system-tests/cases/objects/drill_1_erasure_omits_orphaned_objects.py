@@ -13,6 +13,7 @@ from _store_proxy import IS_CONTROL, wait_for_green
 
 from common import call_api, count_documents, is_reconciled, is_writable, send_request, wait_until
 from faults import run_fault_scenario
+from restores import take_over_store
 
 SECRET = "ZqKxVwJmRyTnPuLs"
 
@@ -42,6 +43,7 @@ def run_steps(cluster):
     cluster.run_command("start", "east-0")
     if not IS_CONTROL:
         wait_until(lambda: send_request(east, "POST", "/_failover/mark_restored")[0] == 200, 60, "mark_restored succeeds")
+        take_over_store(east)
     wait_until(lambda: is_reconciled(home) and count_documents(east, "people", "max_staleness=5s")[0] == 404, 60, "east has caught up")
     wait_for_green(east)
 

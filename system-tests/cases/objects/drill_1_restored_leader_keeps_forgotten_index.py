@@ -10,6 +10,7 @@ import shutil
 
 from common import call_api, is_writable, wait_until
 from faults import count_log_lines, run_fault_scenario
+from restores import take_over_store
 
 
 def check_erasure(cluster):
@@ -30,6 +31,7 @@ def check_erasure(cluster):
     cluster.restore_data("home")
     cluster.run_command("start", "home-0")
     call_api(port, "POST", "/_failover/mark_restored")
+    take_over_store(port)
     wait_until(lambda: is_writable(port), 40, "the restored cluster takes writes")
     call_api(port, "POST", "/_failover/accept_loss")
     wait_until(lambda: count_log_lines(cluster, "keeping the objects under"), 60, "the first sweep")

@@ -10,6 +10,7 @@ from _store_proxy import IS_CONTROL, StoreProxy, create_error
 
 from common import call_api, count_documents, is_writable, send_request, wait_until
 from faults import run_fault_scenario
+from restores import take_over_store
 
 SECRET = "ZqKxVwJmRyTnPuLs"
 
@@ -32,6 +33,7 @@ def check_erasure(cluster):
     proxy.handler = lambda request: create_error(503, "SlowDown") if request.operation == "DELETE" else proxy.forward_request(request)
     cluster.run_command("start", "home-0")
     call_api(port, "POST", "/_failover/mark_restored")
+    take_over_store(port)
     wait_until(lambda: is_writable(port), 40, "the restored cluster takes writes")
     call_api(port, "POST", "/_failover/accept_loss")
     call_api(port, "PUT", "/people/_doc/new", {"card": "later"})

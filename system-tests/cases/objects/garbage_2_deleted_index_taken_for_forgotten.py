@@ -10,6 +10,7 @@ from _store_proxy import IS_CONTROL, StoreProxy, create_error
 
 from common import call_api, is_writable, send_request, wait_until
 from faults import count_log_lines, run_fault_scenario
+from restores import take_over_store
 
 
 def check_erasure(cluster):
@@ -39,6 +40,7 @@ def check_erasure(cluster):
     cluster.restore_data("home")
     cluster.run_command("start", "home-0")
     call_api(port, "POST", "/_failover/mark_restored")
+    take_over_store(port)
     wait_until(lambda: is_writable(port), 40, "the restored cluster takes writes")
     call_api(port, "POST", "/_failover/accept_loss")
     store_document("restored")

@@ -12,6 +12,7 @@ from _store_proxy import IS_CONTROL, StoreProxy, create_error
 
 from common import call_api, send_request, wait_until
 from faults import count_log_lines, run_fault_scenario
+from restores import take_over_store
 
 
 def check_erasure(cluster):
@@ -46,6 +47,7 @@ def check_erasure(cluster):
     cluster.run_command("start", "east-0")
     if not IS_CONTROL:
         call_api(east, "POST", "/_failover/mark_restored")
+        take_over_store(east)
         wait_until(lambda: count_log_lines(cluster, "keeping the objects under"), 60, "the first sweep")
     cluster.run_command("heal")
     store_document("second")

@@ -13,6 +13,7 @@ import sys
 
 from common import call_api, count_documents, is_writable, wait_until
 from faults import run_fault_scenario
+from restores import take_over_store
 
 # The record codec stores such a value literally.
 SECRET = "".join(random.Random(1).choices("GHJKLMNPQRSTVWXZghjkmnpqrstvwxz~!#$%&*+=?@^", k=28))
@@ -48,6 +49,7 @@ def check_erasure(cluster):
     cluster.run_command("start", "home-0")
     if "--control" not in sys.argv:
         call_api(port, "POST", "/_failover/mark_restored")
+        take_over_store(port)
         wait_until(lambda: is_writable(port), 40, "the restored cluster takes writes")
         call_api(port, "POST", "/_failover/accept_loss")
     wait_until(lambda: count_documents(port, ",".join(INDICES), "max_staleness=5s")[1] == 1, 40, "a complete read")

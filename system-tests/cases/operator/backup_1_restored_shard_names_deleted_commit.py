@@ -16,6 +16,7 @@ import sys
 from _operations import IS_CONTROL, get_bucket_directory, get_count, list_files, run_case, store_events, wait_for_green
 
 from common import call_api, is_writable, log_message, send_request, wait_until
+from restores import take_over_store
 
 EVENT_COUNT = 500
 
@@ -51,6 +52,7 @@ def run_steps(deployment):
     cluster.restore_data("home")
     cluster.run_command("start", "home-0")
     call_api(port, "POST", "/_failover/mark_restored")
+    take_over_store(port)
     wait_until(lambda: is_writable(port), 40, "the restored cluster takes writes")
     call_api(port, "POST", "/_failover/accept_loss")
     wait_until(lambda: get_count(port, "orders") == EVENT_COUNT, 20, "the restored cluster serves the index")

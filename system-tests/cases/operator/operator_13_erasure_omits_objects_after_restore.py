@@ -11,6 +11,7 @@ Actual: the chunk that was uploaded between the backup and the restore still hol
 from _operations import IS_CONTROL, erase_document, find_files_with, get_bucket_directory, list_files, run_case
 
 from common import call_api, is_writable, log_message, wait_until
+from restores import take_over_store
 
 SECRET = "ZqKxVwJmRyTnPuLs"
 
@@ -35,6 +36,7 @@ def run_steps(deployment):
     cluster.run_command("start", "home-0")
     if not IS_CONTROL:
         call_api(port, "POST", "/_failover/mark_restored")
+        take_over_store(port)
         wait_until(lambda: is_writable(port), 40, "the restored cluster takes writes")
         call_api(port, "POST", "/_failover/accept_loss")
     if not erase_document(port, "people", "erased"):

@@ -4,6 +4,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.protocol.store.StoreOwnership;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class ClusterSettings {
           Map.entry(DEFAULT_MAX_STALENESS, Quantities::parseDuration),
           Map.entry(CONCURRENT_RECOVERIES, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(FOLLOWER_WRITES, Settings.requireOneOf("forward", "reject")),
+          Map.entry(StoreOwnership.OWNER_SETTING, (_, uuid) -> Names.checkResourceName(uuid)),
           Map.entry(REBALANCE, Settings.requireOneOf("all", "none")),
           Map.entry(TARGET_SHARD_RATE, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(MAX_SHARDS, Settings.requireInteger(1, Integer.MAX_VALUE)),

@@ -48,6 +48,12 @@ final class BootMarker {
     }
   }
 
+  /** Returns whether the store holds a boot that {@link #recordBoot} will take for a restore. */
+  static boolean hasForgottenBoot(ObjectStore store, ClusterInfo cluster) throws IOException {
+    return Boots.isForgotten(
+        cluster.getUuid(), cluster.getBoot(), readBoot(store, formatKey(cluster)));
+  }
+
   /** Undoes the write of a copy of the cluster, which the next boot would take for a lost one. */
   static void replaceRejectedBoot(ObjectStore store, ClusterInfo cluster, long rejectedBootId)
       throws IOException {

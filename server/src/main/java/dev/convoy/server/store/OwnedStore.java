@@ -29,6 +29,9 @@ final class OwnedStore implements ObjectStore {
   private static final int MAX_CLAIM_BYTES = 1_024;
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A drill can then be checked for green health without taking the prefix. */
+  private static final Duration PROBLEM_DELAY = Duration.ofMinutes(10);
+
   /** A deletion was refused, because the claim of this boot has yet to be confirmed. */
   static final class UnconfirmedClaimException extends IOException {
     private static final long serialVersionUID = 1;
@@ -40,6 +43,9 @@ final class OwnedStore implements ObjectStore {
 
   private record BootStatus(long bootId, Status status) {}
 
+  /** A deletion that was refused because no operator has named the owner. */
+  private record Refusal(String clusterUuid, long nanos) {}
+
   private final StoreControl control;
   private final ObjectStore store;
   private final LongSupplier nanoClock;
@@ -49,6 +55,7 @@ final class OwnedStore implements ObjectStore {
   private @Nullable StoreOwnership ownership;
 
   private volatile @Nullable BootStatus lastStatus;
+  private volatile @Nullable Refusal firstRefusal;
 
   OwnedStore(StoreControl control, ObjectStore store, LongSupplier nanoClock) {
     this.control = control;
@@ -68,12 +75,24 @@ final class OwnedStore implements ObjectStore {
     }
   }
 
+  /** Returns whether no other cluster uses the prefix. A restored one may still delete nothing. */
   boolean isOwned() {
-    return getStatus() == Status.OWNED;
+    Status status = getStatus();
+    return status == Status.OWNED || status == Status.UNCONTESTED;
   }
 
   @Nullable String findProblem() {
-    return getStatus() == Status.REJECTED ? describeRejection() : null;
+    if (getStatus() == Status.REJECTED) {
+      return describeRejection();
+    }
+    ClusterInfo cluster = control.getState().cluster();
+    Refusal refusal = firstRefusal;
+    return refusal != null
+            && refusal.clusterUuid.equals(cluster.getUuid())
+            && nanoClock.getAsLong() - refusal.nanos >= PROBLEM_DELAY.toNanos()
+            && !StoreOwnership.mayOwn(cluster)
+        ? describeMissingOwner(cluster)
+        : null;
   }
 
   @Override
@@ -91,7 +110,9 @@ final class OwnedStore implements ObjectStore {
       return;
     }
     refreshStatus();
-    if (checkClaimed() != Status.OWNED) {
+    Status status = checkClaimed();
+    checkMayOwn();
+    if (status != Status.OWNED) {
       throw new UnconfirmedClaimException();
     }
     store.deleteObjects(keys);
@@ -125,8 +146,31 @@ final class OwnedStore implements ObjectStore {
     return switch (status) {
       case UNCLAIMED -> throw new UnconfirmedClaimException();
       case REJECTED -> throw new IOException(describeRejection());
-      case CLAIMED, OWNED -> status;
+      case CLAIMED, UNCONTESTED, OWNED -> status;
     };
+  }
+
+  private void checkMayOwn() throws IOException {
+    ClusterInfo cluster = control.getState().cluster();
+    if (StoreOwnership.mayOwn(cluster)) {
+      return;
+    }
+    Refusal refusal = firstRefusal;
+    if (refusal == null || !refusal.clusterUuid.equals(cluster.getUuid())) {
+      firstRefusal = new Refusal(cluster.getUuid(), nanoClock.getAsLong());
+      LOGGER.warn(describeMissingOwner(cluster));
+    }
+    throw new IOException(describeMissingOwner(cluster));
+  }
+
+  private static String describeMissingOwner(ClusterInfo cluster) {
+    return ("this cluster was restored, and deletes no object under the prefix [%s], which the"
+            + " original may still need. If the original will never run again, set the cluster"
+            + " setting [%s] to [%s]")
+        .formatted(
+            ObjectKey.formatClusterDirectory(cluster),
+            StoreOwnership.OWNER_SETTING,
+            cluster.getUuid());
   }
 
   private String describeRejection() {
@@ -157,10 +201,13 @@ final class OwnedStore implements ObjectStore {
     String key = formatClaimKey(cluster);
     long readAtNanos = nanoClock.getAsLong();
     StoreClaim claim = readClaim(key);
-    StoreClaim replacement = current.observeClaim(claim, readAtNanos);
-    if (replacement != null && isLatestBoot(current.getBootId())) {
+    boolean mayOwn = StoreOwnership.mayOwn(cluster);
+    StoreClaim replacement = current.observeClaim(claim, readAtNanos, mayOwn);
+    if (replacement != null
+        && isLatestBoot(current.getBootId())
+        && (current.getStatus() == Status.OWNED || !replacement.getIsConfirmed() || mayConfirm())) {
       store.putObject(key, replacement.toByteArray());
-      var _ = current.observeClaim(replacement, nanoClock.getAsLong());
+      var _ = current.observeClaim(replacement, nanoClock.getAsLong(), mayOwn);
       claim = replacement;
       if (claim.hasRejectedBootId()) {
         LOGGER.warn("rejected the claim in [{}] of a cluster with a copy of these disks", key);
@@ -169,6 +216,14 @@ final class OwnedStore implements ObjectStore {
     if (claim != null && claim.getBootId() == current.getBootId() && claim.hasRejectedBootId()) {
       BootMarker.replaceRejectedBoot(store, cluster, claim.getRejectedBootId());
     }
+  }
+
+  /** The store's evidence of a restore must have reached the controller first. */
+  private boolean mayConfirm() throws IOException {
+    ClusterInfo cluster = control.getState().cluster();
+    return StoreOwnership.mayOwn(cluster)
+        && cluster.getBoot().getUncheckedEndsCount() == 0
+        && !BootMarker.hasForgottenBoot(store, cluster);
   }
 
   private @Nullable StoreClaim readClaim(String key) throws IOException {

@@ -11,11 +11,15 @@ import dev.convoy.model.proto.StoreClaim;
 import dev.convoy.protocol.store.StoreOwnership;
 import dev.convoy.server.metadata.MetadataService;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two clusters with one UUID share a store. The copy has booted from the original's disks. */
 class OwnedStoreTest {
@@ -67,7 +71,81 @@ class OwnedStoreTest {
   }
 
   @Test
-  void restoredClusterTakesOverFromASilentOne() throws IOException {
+  void drillDeletesNothingWhileTheOriginalIsDownAndYieldsWhenItBoots() throws IOException {
+    markRestored("drill");
+    pollPastTimeout(copy);
+    assertThatThrownBy(() -> copy.deleteObjects(List.of(KEY)))
+        .hasMessageContainingAll(StoreOwnership.OWNER_SETTING, "[drill]");
+    copy.putObject("home/other", new byte[1]);
+
+    setBootIds(originalRegion, 11L, 33L);
+    pollPastTimeout(original, copy);
+
+    assertThat(copy.findProblem()).contains("another");
+    original.deleteObjects(List.of("home/other"));
+    assertThat(store.objects).containsKey(KEY).doesNotContainKey("home/other");
+  }
+
+  @Test
+  void originalThatWasPausedDuringADrillKeepsThePrefix() throws IOException {
+    markRestored("drill");
+    pollPastTimeout(copy);
+    pollPastTimeout(original, copy);
+
+    assertThat(original.findProblem()).isNull();
+    assertThat(copy.findProblem()).contains("another");
+  }
+
+  @Test
+  void restoredClusterReportsRefusedDeletionsUntilItIsNamedAsTheOwner() throws IOException {
+    nameOwner("home");
+    markRestored("restored");
+    pollPastTimeout(copy);
+    assertThat(copy.isOwned()).isTrue();
+    assertThatThrownBy(() -> copy.deleteObjects(List.of(KEY))).hasMessageContaining("restored");
+    assertThat(copy.findProblem()).isNull();
+    nowNanos += Duration.ofMinutes(10).toNanos();
+    assertThat(copy.findProblem()).contains(StoreOwnership.OWNER_SETTING);
+
+    nameOwner("restored");
+    copy.deleteObjects(List.of(KEY));
+
+    assertThat(copy.findProblem()).isNull();
+    assertThat(store.objects).doesNotContainKey(KEY);
+  }
+
+  @Test
+  void restoreThatIsDetectedAfterTheClaimStopsDeletions() throws IOException {
+    pollPastTimeout(copy);
+    markRestored("restored");
+
+    assertThatThrownBy(() -> copy.deleteObjects(List.of(KEY))).hasMessageContaining("restored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"position", "boot"})
+  void claimAwaitsTheEvidenceOfARestore(String evidence) throws IOException {
+    if (evidence.equals("position")) {
+      updateCopy(cluster -> cluster.getBootBuilder().addUncheckedEndsBuilder().setBootId(11));
+    } else {
+      store.putObject(
+          "home/boot-home",
+          BootStamp.newBuilder()
+              .setClusterUuid("home")
+              .setCount(2)
+              .setId(33)
+              .build()
+              .toByteArray());
+    }
+    pollPastTimeout(copy);
+
+    assertThatThrownBy(() -> copy.deleteObjects(List.of(KEY))).hasMessageContaining("confirmed");
+  }
+
+  @Test
+  void restoredOwnerTakesOverFromASilentCluster() throws IOException {
+    markRestored("restored");
+    nameOwner("restored");
     pollPastTimeout(copy);
     pollPastTimeout(original, copy);
 
@@ -109,6 +187,20 @@ class OwnedStoreTest {
     copy.deleteObjects(List.of(KEY));
 
     assertThat(StoreClaim.parseFrom(store.objects.get(CLAIM_KEY)).getBootId()).isEqualTo(22);
+  }
+
+  private void markRestored(String uuid) {
+    updateCopy(cluster -> cluster.setUuid(uuid).getBootBuilder().setOriginalUuid("home"));
+  }
+
+  private void nameOwner(String uuid) {
+    updateCopy(cluster -> cluster.putSettings(StoreOwnership.OWNER_SETTING, uuid));
+  }
+
+  private void updateCopy(Consumer<ClusterInfo.Builder> change) {
+    ClusterInfo.Builder cluster = copyRegion.control.getState().cluster().toBuilder();
+    change.accept(cluster);
+    copyRegion.applyDelta(MetadataDelta.newBuilder().setCluster(cluster));
   }
 
   private void pollPastTimeout(OwnedStore... clusters) throws IOException {
