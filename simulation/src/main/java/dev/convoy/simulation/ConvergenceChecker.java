@@ -186,6 +186,7 @@ record ConvergenceChecker(World world) {
         && !index.getStream().equals(RetentionWorkload.STREAM)
         && !ClusterState.getAccessName(index).startsWith(PolicyCommands.PREFIX)
         && !LocalDataWorkload.includesIndex(index)
+        && !UndeleteWorkload.includesIndex(index)
         && ClusterState.isVisible(index)
         && !index.getName().contains("-recovered-")
         && (stream == null || stream.getIndexUuidsList().getLast() == uuid);

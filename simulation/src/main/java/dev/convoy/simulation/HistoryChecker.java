@@ -40,6 +40,7 @@ final class HistoryChecker {
   /** The records that were first committed after a later epoch had acknowledged a write. */
   private final Set<Position> recordsCommittedLate = new HashSet<>();
 
+  private final Map<ShardId, History> restoredPrefixes = new HashMap<>();
   private long writableEpoch;
 
   private record EpochPosition(ShardId shardId, long epoch, long seqNo) {}
@@ -173,6 +174,18 @@ final class HistoryChecker {
       }
     }
     return null;
+  }
+
+  /** Makes {@code prefix}, which another shard has committed, the start of {@code shardId}. */
+  void recordRestored(ShardId shardId, History prefix) {
+    restoredPrefixes.put(shardId, prefix);
+    prefix
+        .listRecordsFrom(0)
+        .forEach(record -> committedRecords.put(getPosition(shardId, record), record));
+  }
+
+  History getRestoredPrefix(ShardId shardId) {
+    return restoredPrefixes.getOrDefault(shardId, History.EMPTY);
   }
 
   boolean isCommitted(ShardId shardId, History history) {

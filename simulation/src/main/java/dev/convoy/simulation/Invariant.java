@@ -57,8 +57,14 @@ enum Invariant {
   LIVENESS,
   /** Retention deletes no index before its age in true time has reached the policy's. */
   NO_EARLY_DELETION,
-  /** Garbage collection deletes no object of a current or pinned commit. */
+  /**
+   * Garbage collection deletes no object of a current or pinned commit, a snapshot or a restore.
+   */
   REACHABLE_OBJECTS_STAY,
+  /** A deletion's snapshot that reports success has every write that its epoch has committed. */
+  SNAPSHOTS_ARE_COMPLETE,
+  /** A restored index is read whole, keeps its documents and is merged with no other by name. */
+  RESTORES_ARE_COMPLETE,
   /** The protocol throws no exception, including those of its own assertions. */
   NO_EXCEPTION;
 

@@ -36,6 +36,7 @@ final class Machine {
             .setTransportAddress(host.name + ":9300")
             .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
             .setHoldsData(true)
+            .setHasObjectStore(region.world.hasUndelete)
             .build();
   }
 

@@ -9,6 +9,8 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommitPin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.MaintenancePlanner;
 import dev.convoy.protocol.store.ObjectKey;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs a node's {@link MaintenancePlanner} and {@link GarbageRules}, and checks each deletion. */
@@ -55,7 +58,14 @@ final class SimulatedStoreMaintenance {
   /** As in a full listing, the candidates include shards that this node does not know yet. */
   private void sweepShards(List<ShardId> removedShards) {
     Map<ShardId, List<ObjectKey>> keysByShard = new TreeMap<>();
-    Stream.concat(removedShards.stream(), region.getState().shards().keySet().stream())
+    Stream<ShardId> detachedShards =
+        region.getState().detachedIndices().values().stream()
+            .flatMap(
+                index ->
+                    IntStream.range(0, index.getShardsCount())
+                        .mapToObj(shard -> new ShardId(index.getIndex().getUuid(), shard)));
+    Stream.of(removedShards.stream(), region.getState().shards().keySet().stream(), detachedShards)
+        .flatMap(shardIds -> shardIds)
         .forEach(shardId -> keysByShard.put(shardId, listKeys(shardId)));
     node.metadata.submitCommand(
         Command.newBuilder()
@@ -81,9 +91,19 @@ final class SimulatedStoreMaintenance {
   private Stream<ObjectKey> listReachableKeys(ShardId shardId) {
     ShardPlacement placement =
         region.getState().shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance());
-    return Stream.concat(
+    Stream<StoredCommit> detachedCommit =
+        Stream.ofNullable(region.getState().detachedIndices().get(shardId.indexUuid()))
+            .filter(
+                index ->
+                    index.hasDeletion()
+                        || (Restore.isRunning(index)
+                            && index.getShards(shardId.shard()).getIsFinal()))
+            .map(index -> index.getShards(shardId.shard()).getCommit());
+    return Stream.of(
             Stream.of(placement.getCommit()),
-            placement.getCommitPinsList().stream().map(CommitPin::getCommit))
+            placement.getCommitPinsList().stream().map(CommitPin::getCommit),
+            detachedCommit)
+        .flatMap(commits -> commits)
         .flatMap(commit -> Stream.ofNullable(ObjectKey.tryParse(commit.getManifestKey())))
         .flatMap(
             manifestKey ->

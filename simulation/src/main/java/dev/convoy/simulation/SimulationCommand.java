@@ -43,6 +43,9 @@ public final class SimulationCommand implements Callable<Integer> {
   @Option(names = "--local", description = "Let followers unfollow, and change their patterns.")
   boolean hasLocalData;
 
+  @Option(names = "--undelete", description = "Delete and restore streams and indices.")
+  boolean hasUndelete;
+
   @Option(names = "--trace", description = "Print every fault, metadata change and write.")
   boolean tracing;
 
@@ -72,13 +75,15 @@ public final class SimulationCommand implements Callable<Integer> {
   private boolean runSeed(long seed) {
     PrintStream traceOutput = tracing ? System.out : null;
     Simulation.Result result =
-        isCatalogOnly
-            ? hasLocalData
-                ? CatalogSimulation.runLocalSeed(seed, traceOutput)
-                : CatalogSimulation.runSeed(seed, traceOutput)
-            : hasLocalData
-                ? LocalDataSimulation.runSeed(seed, traceOutput)
-                : Simulation.runSeed(seed, nodeCount, traceOutput);
+        hasUndelete
+            ? UndeleteSimulation.runSeed(seed, traceOutput)
+            : isCatalogOnly
+                ? hasLocalData
+                    ? CatalogSimulation.runLocalSeed(seed, traceOutput)
+                    : CatalogSimulation.runSeed(seed, traceOutput)
+                : hasLocalData
+                    ? LocalDataSimulation.runSeed(seed, traceOutput)
+                    : Simulation.runSeed(seed, nodeCount, traceOutput);
     result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
     if (result.failure() != null) {
       System.out.println("seed " + seed + ": " + result.failure());

@@ -18,6 +18,10 @@ final class World {
 
   final Scheduler scheduler;
   final Scenario scenario;
+
+  /** Whether the nodes announce their object store, so that deletions leave snapshots. */
+  final boolean hasUndelete;
+
   final Network network;
   final EventShipper shipper;
   final HistoryChecker histories;
@@ -43,6 +47,11 @@ final class World {
   private final Map<String, Machine> machinesByAddress = new HashMap<>();
 
   World(Scheduler scheduler, Scenario scenario) {
+    this(scheduler, scenario, /* hasUndelete= */ false);
+  }
+
+  World(Scheduler scheduler, Scenario scenario, boolean hasUndelete) {
+    this.hasUndelete = hasUndelete;
     this.scheduler = scheduler;
     this.scenario = scenario;
     this.network = new Network(scheduler);

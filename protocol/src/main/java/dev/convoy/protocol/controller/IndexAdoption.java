@@ -397,6 +397,10 @@ final class IndexAdoption {
 
   private void adoptGenerations(StreamInfo remote, List<IndexInfo> generations) {
     StreamInfo local = transaction.getState().streams().get(remote.getName());
+    if (local != null
+        && RestoredIndices.repeatsGeneration(transaction.getState(), local, generations)) {
+      local = null;
+    }
     String name =
         local == null
             ? IndexRenames.selectFreeName(

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DetachedIndex;
@@ -12,7 +13,10 @@ import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.UploadPlan;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +57,19 @@ final class RestoredIndices {
         .getAliasesList()
         .forEach(alias -> Aliases.addTarget(transaction, alias, restore.getTargetName()));
     Indices.checkShardLimit(transaction);
+  }
+
+  /**
+   * Returns whether {@code stream} has a copy of one of the {@code adopted} generations. Merging
+   * the two streams would then show its events twice.
+   */
+  static boolean repeatsGeneration(ClusterState state, StreamInfo stream, List<IndexInfo> adopted) {
+    Set<Long> sourceUuids =
+        adopted.stream().map(ClusterState::getSourceUuid).collect(Collectors.toSet());
+    return stream.getIndexUuidsList().stream()
+        .map(state.indices()::get)
+        .map(ClusterState::getSourceUuid)
+        .anyMatch(sourceUuids::contains);
   }
 
   /** Copies what describes the documents, and nothing of the source's merges or roles. */

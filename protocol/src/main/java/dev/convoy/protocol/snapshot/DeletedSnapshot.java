@@ -7,6 +7,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.SnapshotCommand;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -112,6 +113,18 @@ public record DeletedSnapshot(List<DetachedIndex> indices) {
               }
             });
     return due;
+  }
+
+  /** Returns the report of the primary of {@code placement}, whose log reaches {@code end}. */
+  public static SnapshotCommand.Builder createFinalReport(ShardPlacement placement, long end) {
+    SnapshotCommand.Builder report = SnapshotCommand.newBuilder();
+    report
+        .getRecordFinalEndsBuilder()
+        .addShardsBuilder()
+        .setKey(placement.getKey())
+        .setTerm(placement.getTerm())
+        .setEnd(end);
+    return report;
   }
 
   public String getName() {

@@ -12,9 +12,10 @@ import dev.convoy.server.metadata.CommandBatches;
 import dev.convoy.server.metadata.MetadataService;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Runs a user's deletion of streams or indices. */
@@ -29,22 +30,27 @@ final class Deletions {
    * Answers once an undelete would return every acknowledged write, or else lists the snapshots of
    * which that is not true. The deletion has taken effect either way.
    *
-   * @param commandsByUuid the deletions, by the UUID of the index or of the stream's write index
+   * @param getUuid returns the UUID of an index that the deletion of a target removes
    */
-  static CompletableFuture<RestResponse> submitDeletions(
-      MetadataService metadata, RestRequest request, Map<Long, Command.Builder> commandsByUuid) {
+  static <T> CompletableFuture<RestResponse> submitDeletions(
+      MetadataService metadata,
+      RestRequest request,
+      List<T> targets,
+      Function<T, Long> getUuid,
+      Function<T, Command.Builder> createCommand) {
     boolean isPurged = request.getBoolean(PURGE_PARAMETER, false);
+    Set<Long> uuids = targets.stream().map(getUuid).collect(Collectors.toSet());
     List<Command> commands =
-        commandsByUuid.values().stream()
+        targets.stream()
+            .map(createCommand)
             .map(command -> command.setPurge(isPurged).build())
             .toList();
     return CommandBatches.submitAll(metadata, commands)
         .thenCompose(
             _ -> {
-              List<DeletedSnapshot> snapshots =
-                  listSnapshots(metadata.getState(), commandsByUuid.keySet());
+              List<DeletedSnapshot> snapshots = listSnapshots(metadata.getState(), uuids);
               return waitForUploads(metadata, request, snapshots)
-                  .thenApply(_ -> formatResponse(metadata.getState(), commandsByUuid.keySet()));
+                  .thenApply(_ -> formatResponse(metadata.getState(), uuids));
             });
   }
 

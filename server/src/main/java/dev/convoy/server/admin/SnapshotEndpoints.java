@@ -105,7 +105,7 @@ final class SnapshotEndpoints {
     Duration timeout = request.getDuration("timeout", COMPLETION_TIMEOUT);
     DeletedSnapshot snapshot =
         DeletedSnapshot.resolveName(metadata.getState(), request.getParameter("snapshot"));
-    request.checkAccess(snapshot.getTargetName());
+
     if (!options.indices().selects(snapshot.getTargetName())) {
       throw ConvoyException.illegalArgument(
           "[indices] must select [%s], which is all that the snapshot holds"
@@ -119,10 +119,7 @@ final class SnapshotEndpoints {
             .setAllowsPartial(options.allowsPartial())
             .setIncludesAliases(options.includesAliases())
             .build();
-    request.checkAccess(start.getTarget());
-    if (options.includesAliases()) {
-      snapshot.indices().getFirst().getAliasesList().forEach(request::checkAccess);
-    }
+
     return Deletions.waitForUploads(metadata, request, List.of(snapshot))
         .thenCompose(
             _ ->
@@ -198,8 +195,8 @@ final class SnapshotEndpoints {
   private RestResponse getRestores(RestRequest request) {
     ObjectNode response = Json.MAPPER.createObjectNode();
     ArrayNode entries = response.putArray("restores");
-    Restore.listRestores(metadata.getState()).values().stream()
-        .filter(restore -> request.permittedNames().test(restore.getTargetName()))
+    Restore.listRestores(metadata.getState())
+        .values()
         .forEach(restore -> entries.add(SnapshotViews.describeRestore(restore)));
     return RestResponse.ofJson(response);
   }
@@ -213,7 +210,7 @@ final class SnapshotEndpoints {
                     candidate.isRunning() && ShardId.formatUuid(candidate.getId()).equals(id))
             .findAny()
             .orElseThrow(() -> createMissingRestoreError(id));
-    request.checkAccess(restore.getTargetName());
+
     return metadata
         .submit(
             createCommand(Restore.createFailureCommand(restore.getId(), "cancelled by a request"))
@@ -233,7 +230,6 @@ final class SnapshotEndpoints {
     NameExpression names = NameExpression.parse(request.getParameter("snapshot"));
     List<DeletedSnapshot> selected =
         DeletedSnapshot.listSnapshots(state).values().stream()
-            .filter(snapshot -> request.permittedNames().test(snapshot.getTargetName()))
             .filter(
                 snapshot ->
                     names.selects(snapshot.getName()) || names.selects(snapshot.getDeletedName()))

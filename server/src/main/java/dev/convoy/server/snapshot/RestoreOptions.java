@@ -64,9 +64,9 @@ public record RestoreOptions(
     }
     try {
       Matcher matcher = renamePattern.matcher(new MeteredText(name));
-      // A pattern such as (.*) also matches the empty end of the name.
       var renamed = new StringBuilder();
-      while (matcher.find() && matcher.start() < name.length()) {
+      // A pattern such as (.*) would match again at the end of the name.
+      for (int end = -1; end < name.length() && matcher.find(); end = matcher.end()) {
         matcher.appendReplacement(renamed, renameReplacement);
       }
       return matcher.appendTail(renamed).toString();

@@ -85,13 +85,7 @@ public final class SnapshotWorker implements Closeable {
       throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no active primary");
     }
     long end = copy.getIndex().getAppliedEnd();
-    SnapshotCommand.Builder report = SnapshotCommand.newBuilder();
-    report
-        .getRecordFinalEndsBuilder()
-        .addShardsBuilder()
-        .setKey(placement.getKey())
-        .setTerm(placement.getTerm())
-        .setEnd(end);
+
     // A flush also succeeds if its upload fails.
     return copy.flush()
         .thenCompose(
@@ -102,7 +96,7 @@ public final class SnapshotWorker implements Closeable {
                 throw ConvoyException.shardUnavailable(
                     "the upload of shard [" + shardId + "] has failed");
               }
-              return submitCommand(report);
+              return submitCommand(DeletedSnapshot.createFinalReport(placement, end));
             });
   }
 

@@ -1,0 +1,34 @@
+package dev.convoy.simulation;
+
+import java.util.List;
+
+class UndeleteMutationTest extends MutationTestCase {
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "a sweep deletes the objects of snapshots and restores",
+            "store.GarbageRules",
+            "detached != null &&",
+            "false &&"),
+        new Mutation(
+            "a commit is final before it reaches the primary's log",
+            "controller.DeletedIndices",
+            "|| placement.getCommit().getEnd() < reported.getEnd()",
+            ""),
+        new Mutation(
+            "the empty copy of a restored shard answers reads",
+            "replication.ReplicationNode",
+            "&& placement.getCommit().getEnd() == 0",
+            ""),
+        new Mutation(
+            "a stream adopts a second copy of a generation",
+            "controller.RestoredIndices",
+            "sourceUuids::contains",
+            "_ -> false"));
+  }
+
+  @Override
+  Class<?> getSimulationClass() {
+    return UndeleteSimulation.class;
+  }
+}
