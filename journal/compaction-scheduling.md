@@ -91,6 +91,8 @@ We did not trace them. Our explanation is that the model has one log per shard, 
 marks nor a horizon say which index they describe. `Purges.IS_ENABLED` is therefore false. Keeping every tombstone is at least as strict as the design's rule, and removes
 one of its limits. The price is that the ids of deleted documents stay, so an index with ever new, deleted ids grows. Sources are still erased.
 
+No release enabled purges, so their code was then deleted, with its simulator model and the checker's exemptions for it. Commit 43a9ebe2 has all of it.
+
 ## What only real processes found
 
 | Fault | Why the simulator missed it |

@@ -28,4 +28,4 @@ Only `CompactionStep.LogReset` logs a purge, and only if `Purges.isAllowed`, whi
 `Purges.applyHorizon` changes no record, and every tombstone stays. No seed lost an operation because a mark covered it. `TailImport.computeFinalMarks` and
 `MinCheckpoint.getMarks` do combine the marks of two indices, but these seeds are no evidence for or against them.
 
-These three faults must be fixed before purges are enabled. Until then an index with ever new, deleted ids grows without a bound.
+The code of purges has since been deleted; 43a9ebe2 has it. These three faults must be fixed before it returns. An index with ever new, deleted ids grows without a bound.

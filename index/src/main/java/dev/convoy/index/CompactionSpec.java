@@ -7,13 +7,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param end the end of a reset record
  * @param sortField the field by which documents are ordered, or null for time order
- * @param purgeEnd tombstones whose last operation precedes this sequence number are dropped
  * @param keepsAllColumns whether to favor search speed over size, as for a plain index
  */
-public record CompactionSpec(
-    long end, @Nullable String sortField, long purgeEnd, boolean keepsAllColumns) {
+public record CompactionSpec(long end, @Nullable String sortField, boolean keepsAllColumns) {
   /** Seals a generation. */
-  public CompactionSpec(long end, @Nullable String sortField, long purgeEnd) {
-    this(end, sortField, purgeEnd, false);
+  public CompactionSpec(long end, @Nullable String sortField) {
+    this(end, sortField, false);
   }
 }

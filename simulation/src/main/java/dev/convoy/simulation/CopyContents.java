@@ -21,8 +21,8 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What can still be read from a copy. Its pages are small, so that merges take several. */
-record CopyContents(History history, SealedPrefix sealed) implements ShardContents, RecordSnapshot {
-  static final CopyContents EMPTY = new CopyContents(History.EMPTY, SealedPrefix.NONE);
+record CopyContents(History history, long sealedEnd) implements ShardContents, RecordSnapshot {
+  static final CopyContents EMPTY = new CopyContents(History.EMPTY, 0L);
 
   /** A few records, so that merges take many pages and faults interrupt them. */
   private static final int MAX_PAGE_BYTES = 150;
@@ -32,12 +32,12 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
 
   CompactionStatus getCompactionStatus() {
     return new CompactionStatus(
-        sealed.end(),
+        sealedEnd,
         history.lastResetEnd,
         /* liveCount= */ 0,
-        history.garbageCount - history.getPrefix(sealed.end()).garbageCount,
+        history.garbageCount - history.getPrefix(sealedEnd).garbageCount,
         /* lastGarbageEnd= */ 0,
-        history.tombstoneCount - history.getPrefix(sealed.purgeEnd()).tombstoneCount,
+        history.tombstoneCount,
         /* emptyOperationCount= */ 0);
   }
 
@@ -46,7 +46,7 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
    * {@code upstream}. Throws a {@link ConvoyException} while {@code upstream} lacks its tail.
    */
   @Nullable CopyContents findReplacement(CopyContents upstream, Runnable requestUpload) {
-    CopyContents[] replacement = {new CopyContents(history.getPrefix(sealed.end()), sealed)};
+    CopyContents[] replacement = {new CopyContents(history.getPrefix(sealedEnd), sealedEnd)};
     Rollback.Replacement target =
         batch -> {
           Invariant.GAP_FREE_PREFIX.check(
@@ -54,7 +54,7 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
               () ->
                   "a rollback applies seqNo %d to %s"
                       .formatted(batch.firstSeqNo(), replacement[0]));
-          replacement[0] = new CopyContents(upstream.history.getPrefix(batch.end()), sealed);
+          replacement[0] = new CopyContents(upstream.history.getPrefix(batch.end()), sealedEnd);
           return replacement[0];
         };
     try {
@@ -71,7 +71,7 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
       if (rollback == null) {
         return null;
       }
-      rollback.buildReplacement(sealed.end(), target);
+      rollback.buildReplacement(sealedEnd, target);
       return replacement[0];
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -85,14 +85,12 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
 
   @Override
   public long getHistoryStart() {
-    return sealed.end();
+    return sealedEnd;
   }
 
   @Override
   public @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) {
-    return fromSeqNo < sealed.end()
-        ? null
-        : history.readHistory(fromSeqNo, limitPageBytes(maxBytes));
+    return fromSeqNo < sealedEnd ? null : history.readHistory(fromSeqNo, limitPageBytes(maxBytes));
   }
 
   @Override
@@ -107,12 +105,12 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
 
   @Override
   public DocumentRecord findRecord(String id) {
-    return history.findUnpurgedRecord(id, sealed.purgeEnd());
+    return history.findRecord(id);
   }
 
   @Override
   public ByteString findRemovedSource(DocumentRecord removed) {
-    return history.listRecordsFrom(sealed.end()).stream()
+    return history.listRecordsFrom(sealedEnd).stream()
         .filter(prefix -> prefix.changes.containsKey(removed.id()))
         .map(prefix -> prefix.getParent().findRecord(removed.id()))
         .filter(

@@ -28,7 +28,7 @@ final class Disk {
   final Set<Long> corruptCopyIds = new TreeSet<>();
 
   /** By copy id. */
-  final Map<Long, SealedPrefix> sealedPrefixes = new TreeMap<>();
+  final Map<Long, Long> sealedEnds = new TreeMap<>();
 
   /** Whether replay fails after the frames that are left. */
   boolean isLogCorrupt;
@@ -53,7 +53,7 @@ final class Disk {
     logSegments.forEach(
         (segment, frames) -> snapshot.logSegments.put(segment, new ArrayList<>(frames)));
     snapshot.corruptCopyIds.addAll(corruptCopyIds);
-    snapshot.sealedPrefixes.putAll(sealedPrefixes);
+    snapshot.sealedEnds.putAll(sealedEnds);
     snapshot.isLogCorrupt = isLogCorrupt;
     snapshot.framesAfterDamage = framesAfterDamage;
     snapshot.flushedCopies.putAll(flushedCopies);
@@ -74,13 +74,13 @@ final class Disk {
 
   /** Returns whether a copy of {@code shardId} has compacted the last record of {@code log}. */
   boolean hasCompacted(ShardId shardId, History log) {
-    return sealedPrefixes.entrySet().stream()
+    return sealedEnds.entrySet().stream()
         .anyMatch(
             prefix -> {
               FlushedCopy copy = flushedCopies.get(prefix.getKey());
               return copy != null
                   && copy.shardId.equals(shardId)
-                  && copy.history.getPrefix(prefix.getValue().end()).containsWrites(log);
+                  && copy.history.getPrefix(prefix.getValue()).containsWrites(log);
             });
   }
 
@@ -89,8 +89,8 @@ final class Disk {
     return copy == null ? History.EMPTY : copy.history;
   }
 
-  SealedPrefix readSealedPrefix(long copyId) {
-    return sealedPrefixes.getOrDefault(copyId, SealedPrefix.NONE);
+  long readSealedEnd(long copyId) {
+    return sealedEnds.getOrDefault(copyId, 0L);
   }
 
   void writeCopy(long copyId, ShardId shardId, History history) {
@@ -178,7 +178,7 @@ final class Disk {
   List<CopyContents> listIntactSetAsideFiles(ShardId shardId) {
     return setAsideCopies.stream()
         .filter(copy -> copy.shardId.equals(shardId) && !corruptCopyIds.contains(copy.copyId))
-        .map(copy -> new CopyContents(copy.flushed, readSealedPrefix(copy.copyId)))
+        .map(copy -> new CopyContents(copy.flushed, readSealedEnd(copy.copyId)))
         .toList();
   }
 

@@ -13,7 +13,6 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.merge.Conflict;
-import dev.convoy.protocol.merge.Purges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,7 +43,6 @@ final class DocumentChecker {
   final CompactedRemovals compactedRemovals = new CompactedRemovals();
 
   private final Map<String, Map<History, ShardId>> streamRecordsById = new HashMap<>();
-  private final Map<ShardId, List<History>> purgesByShard = new HashMap<>();
   private final Set<String> rejectedIds = new HashSet<>();
   private final Map<String, List<Write>> writesById = new LinkedHashMap<>();
 
@@ -110,10 +108,6 @@ final class DocumentChecker {
               write ->
                   compactedRemovals.recordRemoval(shardId, write.operation.id, write.log, log));
     }
-    if (log.lastResetEnd == log.getEnd()
-        && Purges.findHorizon(log.marks).isAfter(Purges.findHorizon(log.getParent().marks))) {
-      purgesByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(log);
-    }
     for (Operation operation : operations) {
       writesById
           .computeIfAbsent(operation.id, _ -> new ArrayList<>())
@@ -156,38 +150,8 @@ final class DocumentChecker {
                 !record.isLive()
                     || rejectedIds.contains(id)
                     || !contents.findRecord(id).origins().equals(DocumentOrigins.NONE)
-                    || isDeletedBeforeJoin(id, contents, write)
-                    || precedesHorizon(write, contents),
+                    || isDeletedBeforeJoin(id, contents, write),
                 () -> "the marks of %s cover %s, but it lacks id %s".formatted(holder, write, id)));
-  }
-
-  /** The tombstone of such a write may be purged. {@link #checkDocuments} checks the outcome. */
-  private static boolean precedesHorizon(History write, History contents) {
-    return !new Origin(write.branch, write.lastRecord.firstSeqNo())
-        .isAfter(Purges.findHorizon(contents.marks));
-  }
-
-  /** Returns whether a purge follows {@code write} and was logged without it. */
-  private boolean isLate(Write write) {
-    return purgesByShard.getOrDefault(write.shardId, List.of()).stream()
-        .anyMatch(purge -> precedesHorizon(write.log, purge) && !purge.containsWrites(write.log));
-  }
-
-  /** An id's last write, if it is late, is in the index or else in the conflict stream. */
-  private void checkLateWrite(Write write, List<ObjectNode> actual) {
-    for (var field : write.operation.content.properties()) {
-      Invariant.CONFLICTS_ARE_RECORDED.check(
-          actual.stream()
-                  .anyMatch(document -> field.getValue().equals(document.get(field.getKey())))
-              || conflicts.stream()
-                  .anyMatch(
-                      entry ->
-                          entry.documentId().equals(write.operation.id)
-                              && hasValue(entry.source(), field)),
-          () ->
-              "the late write %s of id %s has no conflict entry"
-                  .formatted(write, write.operation.id));
-    }
   }
 
   /** A leader stores no tombstone of a joiner, so an id that the joiner deleted has no record. */
@@ -255,10 +219,7 @@ final class DocumentChecker {
             .toList();
     // ACKNOWLEDGED_WRITES_SURVIVE requires the marks to cover each write that some disk still
     // holds.
-    Predicate<Write> isCovered =
-        write ->
-            contents.apply(write.shardId).containsWrites(write.log)
-                && !(isLate(write) && world.exemptions.mayBeLate(write.log, state.cluster()));
+    Predicate<Write> isCovered = write -> contents.apply(write.shardId).containsWrites(write.log);
     // A joiner's tombstone has no effect, unless the joiner's own index becomes the visible one.
     List<Write> joinerWrites =
         writes.stream().filter(write -> write.operation.precedesJoin).toList();
@@ -276,9 +237,6 @@ final class DocumentChecker {
         () -> "id %s has %s, expected one of %s after %s".formatted(id, actual, expected, writes));
     if (writes.stream().allMatch(isCovered)) {
       checkConflicts(id, writes);
-    } else if (isLate(writes.getLast())
-        && contents.apply(writes.getLast().shardId).containsWrites(writes.getLast().log)) {
-      checkLateWrite(writes.getLast(), actual);
     }
   }
 

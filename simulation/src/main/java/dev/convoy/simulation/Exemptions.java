@@ -137,13 +137,6 @@ final class Exemptions {
     return wasLossAccepted || !hadOnlyOutages();
   }
 
-  /** Returns whether a purge under {@code leader} may have been logged without {@code write}. */
-  boolean mayBeLate(History write, ClusterInfo leader) {
-    return hasReplacedDisks()
-        || isWaived(write, leader)
-        || writes.stream().noneMatch(acknowledged -> acknowledged.history.equals(write));
-  }
-
   /** Returns whether {@code cluster} has not heard of {@code epoch}, whose leader has no group. */
   boolean isConcurrentEpoch(long epoch, ClusterInfo cluster) {
     return ungroupedEpochs.contains(epoch)

@@ -14,7 +14,6 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.TimeRangeSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +60,6 @@ final class History {
   private final @Nullable History parent;
   private final LogLineage lineage;
   private final PMap<String, DocumentRecord> records;
-  private final PMap<String, Long> tombstoneEnds;
 
   private History() {
     lastRecord = RecordBatch.empty(0);
@@ -75,7 +73,6 @@ final class History {
     lastResetEnd = 0;
     garbageCount = 0;
     tombstoneCount = 0;
-    tombstoneEnds = TreePMap.empty();
     lineage = LogLineage.EMPTY;
     records = TreePMap.empty();
   }
@@ -97,12 +94,9 @@ final class History {
     garbageCount =
         parent.garbageCount
             + changes.keySet().stream().filter(id -> parent.findRecord(id).isLive()).count();
-    Map<String, Long> tombstones = new HashMap<>();
-    changes.values().stream()
-        .filter(change -> !change.isLive())
-        .forEach(change -> tombstones.put(change.id(), record.end()));
-    tombstoneCount = parent.tombstoneCount + tombstones.size();
-    tombstoneEnds = parent.tombstoneEnds.plusAll(tombstones);
+    tombstoneCount =
+        parent.tombstoneCount
+            + changes.values().stream().filter(change -> !change.isLive()).count();
   }
 
   /** Returns the longest prefix that ends at or before {@code end}. */
@@ -112,14 +106,6 @@ final class History {
       prefix = prefix.getParent();
     }
     return prefix;
-  }
-
-  /** Returns the record in a copy that has dropped the tombstones below {@code purgeEnd}. */
-  DocumentRecord findUnpurgedRecord(String id, long purgeEnd) {
-    DocumentRecord record = findRecord(id);
-    return record.isLive() || tombstoneEnds.getOrDefault(id, 0L) > purgeEnd
-        ? record
-        : DocumentRecord.createAbsent(id);
   }
 
   long getEnd() {

@@ -3,12 +3,7 @@ package dev.convoy.simulation;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.protocol.compaction.CompactionPlanner;
 import dev.convoy.protocol.compaction.CompactionStep;
-import dev.convoy.protocol.merge.Conflict;
-import dev.convoy.protocol.merge.ConflictErasure;
-import dev.convoy.protocol.merge.MergeHost;
 import dev.convoy.protocol.replication.HistoryDemand;
-import java.util.List;
-import java.util.Set;
 
 /** Carries out the steps of one copy's {@link CompactionPlanner}, one at a time. */
 final class SimulatedCompaction {
@@ -46,17 +41,16 @@ final class SimulatedCompaction {
       case CompactionStep.Sleep _, CompactionStep.Wait _ -> {}
       case CompactionStep.RecordGarbage _ ->
           submitCommand(StoreCommand.newBuilder().setRecordGarbage(true));
-      case CompactionStep.LogReset reset -> logReset(reset);
+      case CompactionStep.LogReset _ -> logReset();
       case CompactionStep.Upload _ -> uploadCommit();
-      case CompactionStep.Compact(long end, long purgeEnd) -> {
+      case CompactionStep.Compact(long end) -> {
         isRunning = true;
         node.loop.schedule(
             store.sampleTransferNanos(),
             () -> {
               isRunning = false;
               node.world.countEvent("compactions");
-              copy.installSealed(
-                  new SealedPrefix(end, Math.max(purgeEnd, copy.getSealed().purgeEnd())));
+              copy.installSealed(end);
             });
       }
       case CompactionStep.Collect(String manifestKey) ->
@@ -71,30 +65,21 @@ final class SimulatedCompaction {
   }
 
   /** No reset is logged once the writes have ended, so that the copies can become equal. */
-  private void logReset(CompactionStep.LogReset reset) {
+  private void logReset() {
     SimulatedWriter writer = copy.getWriter();
     if (writer == null || node.world.writesEnded) {
       return;
     }
-    Set<Conflict> entries = node.world.documents.conflicts;
-    List<Conflict> ownEntries =
-        entries.stream()
-            .filter(entry -> reset.purgeEnd() > 0 && entry.shardId().equals(copy.shardId))
-            .toList();
-    MergeHost.Callback<List<Conflict>> eraseAndLog =
-        erased -> {
-          erased.forEach(entries::remove);
-          mergeHost.runOnWriter(
-              copy.shardId,
-              writer.term,
-              plan -> {
-                reset.planRecord(plan);
-                return reset;
-              },
-              _ -> node.world.countEvent(reset.purgeEnd() > 0 ? "purges" : "resets"));
-        };
     mergeHost.runStep(
-        () -> new ConflictErasure(mergeHost, ownEntries).findErasedEntries(eraseAndLog));
+        () ->
+            mergeHost.runOnWriter(
+                copy.shardId,
+                writer.term,
+                plan -> {
+                  plan.putReset();
+                  return true;
+                },
+                _ -> node.world.countEvent("resets")));
   }
 
   private void uploadCommit() {
@@ -114,12 +99,12 @@ final class SimulatedCompaction {
           isRunning = false;
           result
               .filter(this::sharesSealedPrefix)
-              .ifPresent(stored -> copy.installSealed(stored.sealed()));
+              .ifPresent(stored -> copy.installSealed(stored.sealedEnd()));
         });
   }
 
   private boolean sharesSealedPrefix(CopyContents stored) {
-    long end = stored.sealed().end();
+    long end = stored.sealedEnd();
     return end > copy.getHistoryStart()
         && stored.history().getPrefix(end).equals(copy.getApplied().getPrefix(end));
   }

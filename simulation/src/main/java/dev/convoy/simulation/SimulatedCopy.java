@@ -47,12 +47,12 @@ final class SimulatedCopy implements CopyHost {
     compaction = new SimulatedCompaction(this, store);
   }
 
-  SealedPrefix getSealed() {
-    return node.machine.disk.readSealedPrefix(copyId);
+  long getSealedEnd() {
+    return node.machine.disk.readSealedEnd(copyId);
   }
 
   CopyContents getContents() {
-    return new CopyContents(applied, getSealed());
+    return new CopyContents(applied, getSealedEnd());
   }
 
   void flush() {
@@ -63,11 +63,11 @@ final class SimulatedCopy implements CopyHost {
     store.requestUpload();
   }
 
-  void installSealed(SealedPrefix sealed) {
+  void installSealed(long sealedEnd) {
     if (!deleted) {
       flush();
-      node.machine.disk.sealedPrefixes.put(copyId, sealed);
-      world.scheduler.trace(this, () -> "has " + sealed);
+      node.machine.disk.sealedEnds.put(copyId, sealedEnd);
+      world.scheduler.trace(this, () -> "is sealed up to " + sealedEnd);
     }
   }
 
@@ -154,7 +154,7 @@ final class SimulatedCopy implements CopyHost {
 
   @Override
   public long getHistoryStart() {
-    return getSealed().end();
+    return getSealedEnd();
   }
 
   @Override

@@ -134,8 +134,7 @@ final class SimulatedRebuild implements RebuildHost {
                     .filter(source -> !disk.corruptCopyIds.contains(source.copyId()))
                     .map(
                         source ->
-                            new CopyContents(
-                                source.flushed(), disk.readSealedPrefix(source.copyId())))
+                            new CopyContents(source.flushed(), disk.readSealedEnd(source.copyId())))
                     .orElse(CopyContents.EMPTY),
                 callback));
   }
@@ -172,7 +171,7 @@ final class SimulatedRebuild implements RebuildHost {
               }
             }
           }
-          stageHistory(new CopyContents(history, staged.sealed()), callback);
+          stageHistory(new CopyContents(history, staged.sealedEnd()), callback);
         });
   }
 
@@ -197,7 +196,7 @@ final class SimulatedRebuild implements RebuildHost {
   @Override
   public void install(Callback<CopyHost> callback) {
     node.machine.disk.installCopy(copyId, copy.shardId, staged.history());
-    node.machine.disk.sealedPrefixes.put(copyId, staged.sealed());
+    node.machine.disk.sealedEnds.put(copyId, staged.sealedEnd());
     scheduleStep(
         node.sampleDiskNanos(),
         () -> {

@@ -54,7 +54,6 @@ final class SimulatedRecord implements MergeWriter {
   private final History log;
   private final Branch branch;
   private final Set<Branch> joinBranches;
-  private final long purgeEnd;
   private final boolean precedesJoin;
   private final boolean awaitsTail;
   private final EventRules eventRules;
@@ -67,7 +66,6 @@ final class SimulatedRecord implements MergeWriter {
   SimulatedRecord(SimulatedCopy copy, History log, Branch branch) {
     this.log = log;
     this.branch = branch;
-    purgeEnd = copy.getSealed().purgeEnd();
     world = copy.node.world;
     cluster = copy.node.getState().cluster();
     shardId = copy.shardId;
@@ -155,7 +153,7 @@ final class SimulatedRecord implements MergeWriter {
 
   @Override
   public DocumentRecord findRecord(String id) {
-    return log.findUnpurgedRecord(id, purgeEnd);
+    return log.findRecord(id);
   }
 
   @Override

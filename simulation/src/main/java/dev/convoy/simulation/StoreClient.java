@@ -67,7 +67,7 @@ final class StoreClient {
                 && flushed.getEnd() > placement.getCommit().getEnd();
     if (isDue) {
       lastUploadNanos = world.scheduler.getNowNanos();
-      writeCommit(placement.getTerm(), new CopyContents(flushed, copy.getSealed()), _ -> {});
+      writeCommit(placement.getTerm(), new CopyContents(flushed, copy.getSealedEnd()), _ -> {});
     }
   }
 
@@ -163,7 +163,7 @@ final class StoreClient {
       chunks.add(key);
     }
     ObjectKey manifestKey =
-        plan.createKey(formatHash((chunks.toString() + contents.sealed()).hashCode()));
+        plan.createKey(formatHash((chunks.toString() + contents.sealedEnd()).hashCode()));
     store.putManifest(manifestKey, new ObjectStore.Manifest(contents, chunks));
     return describeCommit(contents).setManifestKey(manifestKey.toString()).build();
   }

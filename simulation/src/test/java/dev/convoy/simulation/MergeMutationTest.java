@@ -11,11 +11,6 @@ class MergeMutationTest extends MutationTestCase {
   static List<Mutation> listMutations() {
     return List.of(
         new Mutation(
-            "a leader purges before it has every tail",
-            "compaction.CompactionPlanner",
-            "Purges.isAllowed(state, index, placement)",
-            "index.getStream().isEmpty()"),
-        new Mutation(
             "a leader that was not restored reorders its writes",
             "merge.ForgottenBranches",
             "if (!isReorderable() || !isOutranked(origins, offered.origins())) {",

@@ -34,7 +34,7 @@ final class StoreScripts extends ScriptedTestCase {
             int index = results.size();
             client.writeCommit(
                 primary.getPlacement().getTerm(),
-                new CopyContents(prefixes.get(index % 2), primary.getSealed()),
+                new CopyContents(prefixes.get(index % 2), primary.getSealedEnd()),
                 results::add);
             waitUntil(() -> results.size() > index);
           }

@@ -235,14 +235,10 @@ final class Compactor {
     DocumentRecord record = records.findRecord(id);
     var entry = new StoredOrigins(operation.seqNo(), id, record.version(), record.origins());
     boolean isImplied = operation.isPlainPut() && record.origins().lastDelete().equals(Origin.NONE);
-    return isImplied || isPurged(entry) ? Optional.empty() : Optional.of(entry);
+    return isImplied ? Optional.empty() : Optional.of(entry);
   }
 
   private boolean isCurrent(StoredOrigins entry) {
-    return !isPurged(entry) && records.isLastOperation(entry.id(), entry.seqNo());
-  }
-
-  private boolean isPurged(StoredOrigins entry) {
-    return !entry.origins().isLive() && entry.seqNo() < spec.purgeEnd();
+    return records.isLastOperation(entry.id(), entry.seqNo());
   }
 }

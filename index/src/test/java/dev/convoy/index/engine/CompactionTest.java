@@ -68,7 +68,7 @@ class CompactionTest {
         var documents = Map.copyOf(log.getLiveDocuments());
         try (ShardSnapshot before = engine.acquireSnapshot()) {
           for (long end : List.of(first, second)) {
-            engine.compact(new CompactionSpec(end, sortField, 0));
+            engine.compact(new CompactionSpec(end, sortField));
             log.appendOperations(50);
             assertMatchesModel(engine, log);
           }
@@ -100,7 +100,7 @@ class CompactionTest {
               prepareWrites(writer, incarnation, targets, random, round % 3 == 0 ? 150 : 0));
           copies.forEach(copy -> copy.apply(RecordBatch.concatenate(records)));
 
-          compacted.compact(new CompactionSpec(end, null, 0));
+          compacted.compact(new CompactionSpec(end, null));
           installed.installCompacted(listSealedFiles(compacted));
           for (ShardEngine copy : List.of(compacted, installed)) {
             assertThat(copy.readHistory(records.getFirst().firstSeqNo(), 0)).isNull();
@@ -120,7 +120,7 @@ class CompactionTest {
   }
 
   @Test
-  void purgeOfDeletedDocumentsLeavesNoRecordAndNoDictionary() throws IOException {
+  void compactionOfDeletedDocumentsKeepsTheirTombstones() throws IOException {
     try (var engine = openCopy("copy")) {
       ShardWriter writer = engine.openWriter(1, 1L << 50);
       var random = new SplittableRandom(1);
@@ -130,22 +130,18 @@ class CompactionTest {
         engine.apply(prepareWrite(writer, WriteItem.Type.DELETE, id, "").record());
       }
       long garbageEnd = engine.getAppliedEnd();
-      for (long purgeEnd : List.of(0L, garbageEnd)) {
-        engine.apply(
-            ((ShardWriter.Prepared) writer.prepareMerge(MergeWriter::putReset, INDEX)).record());
-        long end = engine.getAppliedEnd();
-        try (var _ = engine.acquireCommit()) {
-          engine.compact(new CompactionSpec(end, null, purgeEnd));
-          assertThat(engine.hasCompactedSources()).isEqualTo(purgeEnd > 0);
-        }
-        int tombstoneCount = purgeEnd == 0 ? ids.size() : 0;
-        assertThat(engine.getCompactionStatus())
-            .isEqualTo(new CompactionStatus(end, end, 0, 0, garbageEnd + 1, tombstoneCount, 0));
-        assertThat(describeRecords(engine)).hasSize(tombstoneCount);
+      engine.flush();
+      engine.apply(
+          ((ShardWriter.Prepared) writer.prepareMerge(MergeWriter::putReset, INDEX)).record());
+      long end = engine.getAppliedEnd();
+      try (var _ = engine.acquireCommit()) {
+        engine.compact(new CompactionSpec(end, null));
+        assertThat(engine.hasCompactedSources()).isTrue();
       }
-      assertThat(directory.resolve("copy").toFile().listFiles())
-          .singleElement()
-          .matches(file -> file.length() < 2000);
+      assertThat(engine.hasCompactedSources()).isFalse();
+      assertThat(engine.getCompactionStatus())
+          .isEqualTo(new CompactionStatus(end, end, 0, 0, garbageEnd, ids.size(), 0));
+      assertThat(describeRecords(engine)).hasSize(ids.size());
     }
   }
 
@@ -167,13 +163,13 @@ class CompactionTest {
   void crashAfterAnyFileOfACompactionLeavesTheOldOrTheNewCommit() throws IOException {
     try (var log = new RandomLog(openCopy("copy"), 2)) {
       log.appendOperations(300);
-      log.getPrimary().compact(new CompactionSpec(log.appendReset(), null, 0));
+      log.getPrimary().compact(new CompactionSpec(log.appendReset(), null));
       long previousEnd = log.getPrimary().getHistoryStart();
       log.appendOperations(300);
       long end = log.appendReset();
       log.getPrimary().flush();
       try (CommitFiles old = log.getPrimary().acquireCommit()) {
-        log.getPrimary().compact(new CompactionSpec(end, null, 0));
+        log.getPrimary().compact(new CompactionSpec(end, null));
         List<Path> sealed = listSealedFiles(log.getPrimary());
         for (int count : List.of(1, sealed.size() - 1, sealed.size())) {
           Path crashed =
@@ -202,7 +198,7 @@ class CompactionTest {
       first.appendDocument("a");
       second.appendDocument("b");
       second.appendReset();
-      first.getPrimary().compact(new CompactionSpec(first.appendReset(), null, 0));
+      first.getPrimary().compact(new CompactionSpec(first.appendReset(), null));
       assertThatThrownBy(
               () -> second.getPrimary().installCompacted(listSealedFiles(first.getPrimary())))
           .hasMessageContaining("another history");

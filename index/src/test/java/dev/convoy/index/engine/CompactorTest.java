@@ -106,6 +106,6 @@ class CompactorTest {
   }
 
   private static CompactionSpec createSpec(long end) {
-    return new CompactionSpec(end, null, 0);
+    return new CompactionSpec(end, null);
   }
 }

@@ -117,7 +117,7 @@ final class SealedSearchTest {
       throws IOException {
     ShardIndex engine = shard.engine();
     engine.apply(createReset(shard));
-    engine.compact(new CompactionSpec(engine.getAppliedEnd(), sortField, 0, keepsAllColumns));
+    engine.compact(new CompactionSpec(engine.getAppliedEnd(), sortField, keepsAllColumns));
   }
 
   private static RecordBatch createReset(SearchableShard shard) throws IOException {

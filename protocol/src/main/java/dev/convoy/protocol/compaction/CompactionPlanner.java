@@ -16,7 +16,6 @@ import dev.convoy.protocol.compaction.CompactionStep.Blocker;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.DeadlineQueue;
 import dev.convoy.protocol.controller.IndexSettings;
-import dev.convoy.protocol.merge.Purges;
 import dev.convoy.protocol.replication.HistoryDemand;
 import java.util.function.Supplier;
 
@@ -131,12 +130,10 @@ public final class CompactionPlanner {
     if (historyStart > commit.getHistoryStart()) {
       return new CompactionStep.Upload();
     }
-    boolean canPurge =
-        copy.status.tombstoneCount() > 0 && Purges.isAllowed(state, index, placement);
-    if ((copy.status.garbageCount() > 0 || canPurge) && !placement.hasGarbageSinceMillis()) {
+    if (copy.status.garbageCount() > 0 && !placement.hasGarbageSinceMillis()) {
       return new CompactionStep.RecordGarbage();
     }
-    var reset = new CompactionStep.LogReset(canPurge ? copy.lineage.getEnd() : 0);
+    var reset = new CompactionStep.LogReset();
     boolean mayReset = mayLogReset(state, index, copy.lineage);
     if (mayReset && forcedEnd > copy.status.lastResetEnd()) {
       return reset;
@@ -156,10 +153,7 @@ public final class CompactionPlanner {
     long dueMillis =
         mayReset
             ? computeDueMillis(
-                state.indices().getOrDefault(index.getMergedInto(), index),
-                placement,
-                copy,
-                canPurge)
+                state.indices().getOrDefault(index.getMergedInto(), index), placement, copy)
             : DeadlineQueue.NEVER;
     return dueMillis <= RunningTime.getMillis(state.cluster())
         ? reset
@@ -189,8 +183,7 @@ public final class CompactionPlanner {
         .anyMatch(pin -> pin.getCommit().getEnd() < targetEnd)) {
       return new CompactionStep.Wait(Blocker.PINNED_COMMIT);
     }
-    return new CompactionStep.Compact(
-        targetEnd, Math.min(targetEnd, Purges.findPurgeEnd(copy.lineage)));
+    return new CompactionStep.Compact(targetEnd);
   }
 
   /**
@@ -203,8 +196,7 @@ public final class CompactionPlanner {
             && Completeness.mayLackWrites(state.cluster(), index));
   }
 
-  private static long computeDueMillis(
-      IndexInfo index, ShardPlacement placement, Copy copy, boolean canPurge) {
+  private static long computeDueMillis(IndexInfo index, ShardPlacement placement, Copy copy) {
     CompactionStatus status = copy.status;
     // A compaction rewrites the tombstones of the sealed prefix too.
     long retainedCount =
@@ -214,7 +206,7 @@ public final class CompactionPlanner {
       return Long.MIN_VALUE;
     }
     long dueMillis = DeadlineQueue.NEVER;
-    if (status.garbageCount() > 0 || canPurge) {
+    if (status.garbageCount() > 0) {
       dueMillis =
           DeadlineQueue.computeDeadline(
               placement.getGarbageSinceMillis(),

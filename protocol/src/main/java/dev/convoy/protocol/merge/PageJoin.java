@@ -29,7 +29,6 @@ final class PageJoin {
   private final SortedMap<Long, DocumentRecord> records;
   private final HighWaterMarks holderMarks;
   private final LogLineage holder;
-  private final Origin holderHorizon;
   private final HighWaterMarks marksToLog;
   private final @Nullable JoinerProgress progress;
   private final boolean hasRepeatedOrigins;
@@ -62,7 +61,6 @@ final class PageJoin {
     this.shardId = task.shardId();
     this.records = records;
     this.holderMarks = holderMarks;
-    this.holderHorizon = Purges.findHorizon(holderMarks);
     this.holder = holder;
     this.marksToLog = marksToLog;
     this.progress = progress;
@@ -118,28 +116,11 @@ final class PageJoin {
         if (awaitedSource != null) {
           return entry.getKey();
         }
-        Origin ownHorizon = findOwnHorizon(offered, ownMarks);
-        DocumentRecord ownAtHorizon = Purges.applyHorizon(own, ownHorizon);
-        DocumentRecord offeredAtHorizon =
-            Purges.applyHorizon(offered, findHolderHorizon(own, writer.getLineage()));
         DocumentRecord reordered =
             task.isFromOtherIndex() || hasRepeatedOrigins
                 ? own
-                : forgottenBranches.reorderRecord(own, offeredAtHorizon, nextOrigin);
-        planJoin(
-            writer,
-            ownAtHorizon,
-            Purges.applyHorizon(reordered, ownHorizon),
-            offeredAtHorizon,
-            seenHere,
-            seenByHolder,
-            conflicts);
-        // A version that the holder only merged came from this index, and its source must stay
-        // erased.
-        if (offered.origins().streamOrigins().anyMatch(origin -> mayHaveWritten(holder, origin))) {
-          conflicts.add(findPurgeConflict(offered, own, ownAtHorizon));
-        }
-        conflicts.add(findPurgeConflict(own, offered, offeredAtHorizon));
+                : forgottenBranches.reorderRecord(own, offered, nextOrigin);
+        planJoin(writer, own, reordered, offered, seenHere, seenByHolder, conflicts);
       } else if (offered.isLive() && entry.getKey() >= storedEnd) {
         Branch branch = progress.findBranch();
         if (branch == null) {
@@ -178,60 +159,6 @@ final class PageJoin {
       }
     }
     return result;
-  }
-
-  /**
-   * Two indices of one name ignore each other's purges. But the other index can offer a version
-   * that an earlier merge took from this one, and whose later delete this one has purged.
-   */
-  private Origin findOwnHorizon(DocumentRecord offered, HighWaterMarks ownMarks) {
-    Origin horizon = Purges.findHorizon(ownMarks);
-    return task.isFromOtherIndex()
-        ? offered
-            .origins()
-            .streamOrigins()
-            .filter(origin -> ownMarks.covers(origin) && !origin.isAfter(horizon))
-            .reduce(Origin.NONE, Origin::max)
-        : horizon;
-  }
-
-  /** Like {@link #findOwnHorizon}, for a version that this index took from the other one. */
-  private Origin findHolderHorizon(DocumentRecord own, LogLineage lineage) {
-    return task.isFromOtherIndex()
-        ? own.origins()
-            .streamOrigins()
-            .filter(
-                origin ->
-                    origin.isAfter(Origin.NONE)
-                        && holderMarks.covers(origin)
-                        && !origin.isAfter(holderHorizon))
-            .filter(origin -> !mayHaveWritten(lineage, origin))
-            .reduce(Origin.NONE, Origin::max)
-        : holderHorizon;
-  }
-
-  /**
-   * Two indices of one name can have records of one branch, so the marks of one do not prove that
-   * it has seen a version of the other. A version that its horizon displaces therefore gets an
-   * entry.
-   */
-  private @Nullable Conflict findPurgeConflict(
-      DocumentRecord displaced, DocumentRecord other, DocumentRecord otherAtHorizon) {
-    return task.isFromOtherIndex()
-            && displaced.isLive()
-            && !otherAtHorizon.origins().equals(other.origins())
-        ? Conflict.create(
-            shardId,
-            displaced,
-            displaced.origins(),
-            "another index of this name may have purged the document's deletion")
-        : null;
-  }
-
-  private static boolean mayHaveWritten(LogLineage log, Origin origin) {
-    return log.getRecordEnds().covers(origin)
-        && origin.isAfter(Origin.NONE)
-        && log.getBranch(origin.seqNo()).equals(origin.branch());
   }
 
   /** {@code own} is {@code stored}, possibly with origins from {@link ForgottenBranches}. */

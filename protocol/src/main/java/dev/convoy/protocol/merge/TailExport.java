@@ -83,9 +83,7 @@ public final class TailExport {
     boolean mayFastForward =
         request.getMode() == TailRequest.Mode.FAST_FORWARD
             || request.getMode() == TailRequest.Mode.FAST_FORWARD_OR_JOIN;
-    if (request.getProbedIdsCount() > 0) {
-      addAbsentIds();
-    } else if (request.getRequestedIdsCount() > 0) {
+    if (request.getRequestedIdsCount() > 0) {
       addRequestedDocuments();
     } else if (mayFastForward
         && fork == requester.getEnd()
@@ -124,14 +122,6 @@ public final class TailExport {
   private SiblingBranches findSiblings(LogLineage own) throws IOException {
     return SiblingBranches.find(
         own, requester, fork, contents.readPage(Math.max(fork, contents.getHistoryStart()), 0));
-  }
-
-  private void addAbsentIds() throws IOException {
-    try (RecordSnapshot snapshot = contents.acquireRecords()) {
-      request.getProbedIdsList().stream()
-          .filter(id -> snapshot.findRecord(id).origins().equals(DocumentOrigins.NONE))
-          .forEach(response::addAbsentIds);
-    }
   }
 
   private void addRequestedDocuments() throws IOException {

@@ -6,7 +6,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.LogLineage;
-import dev.convoy.model.Origin;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.TimeRanges;
@@ -268,29 +267,10 @@ final class TailImport {
         importTail(next);
         return;
       }
-      marksToLog = Purges.voidPurges(marksToLog).union(progress.computeMarks(page.getNextSeqNo()));
-    }
-    MergeHost.Continuation finish = () -> finishPage(page, next);
-    if (progress == null && mayLackTombstones(page, holderMarks)) {
-      var scan = new PurgeScan(host, task, request.build(), holderMarks, marksToLog);
-      finish = () -> scan.startScan(() -> finishPage(page, next));
-      marksToLog = HighWaterMarks.EMPTY;
+      marksToLog = marksToLog.union(progress.computeMarks(page.getNextSeqNo()));
     }
     new PageJoin(task, records, holder, holderMarks, marksToLog, progress, hasRepeatedOrigins)
-        .joinPage(host, finish);
-  }
-
-  /**
-   * Returns whether {@code page} is the last of a holder that has purged tombstones of its tail.
-   */
-  private boolean mayLackTombstones(TailResponse page, HighWaterMarks holderMarks)
-      throws IOException {
-    HighWaterMarks ownMarks = openPrimary().getLineage().getMarks();
-    List<Origin> purges = Purges.listPurges(holderMarks);
-    return !page.getHasMore()
-        && (task.isFromOtherIndex()
-            ? !purges.isEmpty()
-            : page.getFork().getIsCompacted() && !purges.stream().allMatch(ownMarks::covers));
+        .joinPage(host, () -> finishPage(page, next));
   }
 
   /**

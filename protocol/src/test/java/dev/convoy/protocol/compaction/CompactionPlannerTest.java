@@ -80,7 +80,7 @@ class CompactionPlannerTest {
     placement.clearCommitPins();
 
     lastResetEnd = 2 * END;
-    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END, 0));
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
   }
 
   @Test

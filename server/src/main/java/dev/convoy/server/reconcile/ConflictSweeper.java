@@ -11,18 +11,16 @@ import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.ConflictErasure;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
 
 /** Runs a {@link ConflictErasure} for each shard of the conflict stream that this node leads. */
 final class ConflictSweeper {
   private final String nodeName;
   private final NodeServices node;
   private final BlockingMergeHost host;
-  private final ReentrantLock lock = new ReentrantLock(true);
-  private final Map<ShardId, Sweep> sweeps = new ConcurrentHashMap<>();
+  private final Map<ShardId, Sweep> sweeps = new HashMap<>();
 
   /** {@code erasure} has the entries of a log that ends at {@code end}. */
   private record Sweep(long term, long end, ConflictErasure erasure) {}
@@ -49,25 +47,18 @@ final class ConflictSweeper {
     }
   }
 
-  /** Thread-safe. */
-  void sweepShard(ShardId shardId, long term) throws IOException {
-    lock.lock();
-    try {
-      ShardContents contents = host.openPrimary(shardId, term);
-      long end = contents.getLineage().getEnd();
-      Sweep sweep = sweeps.get(shardId);
-      if (sweep == null || sweep.term != term || sweep.end != end) {
-        sweep =
-            new Sweep(
-                term, end, new ConflictErasure(host, ConflictStream.readEntries(contents, end)));
-        sweeps.put(shardId, sweep);
-      }
-      List<Conflict> erased = host.computeResult(sweep.erasure::findErasedEntries);
-      node.conflicts()
-          .deleteEntries(
-              requireNonNull(host.getState().indices().get(shardId.indexUuid())), erased);
-    } finally {
-      lock.unlock();
+  private void sweepShard(ShardId shardId, long term) throws IOException {
+    ShardContents contents = host.openPrimary(shardId, term);
+    long end = contents.getLineage().getEnd();
+    Sweep sweep = sweeps.get(shardId);
+    if (sweep == null || sweep.term != term || sweep.end != end) {
+      sweep =
+          new Sweep(
+              term, end, new ConflictErasure(host, ConflictStream.readEntries(contents, end)));
+      sweeps.put(shardId, sweep);
     }
+    List<Conflict> erased = host.computeResult(sweep.erasure::findErasedEntries);
+    node.conflicts()
+        .deleteEntries(requireNonNull(host.getState().indices().get(shardId.indexUuid())), erased);
   }
 }

@@ -104,21 +104,6 @@ public final class Reconciler implements Closeable {
     return reconciler;
   }
 
-  /** Blocks until the conflict stream has erased the entries that committed deletes cover. */
-  public static void eraseConflictEntries(ClusterState state, Transport transport) {
-    for (ShardPlacement shard : ConflictStream.listShards(state)) {
-      RecordRequest request =
-          RecordRequest.newBuilder()
-              .setKey(shard.getKey())
-              .setTerm(shard.getTerm())
-              .setMinStateVersion(state.version())
-              .setErasesConflicts(true)
-              .build();
-      String address = RecordLookup.findPrimaryAddress(state, ShardId.fromKey(shard.getKey()));
-      var _ = Blocking.sendRequest(transport, address, Action.RECORD_LOOKUP, request);
-    }
-  }
-
   @Override
   public void close() {
     isClosed = true;
@@ -188,12 +173,7 @@ public final class Reconciler implements Closeable {
 
   private RecordResponse answerRecordRequest(RecordRequest request) throws IOException {
     var host = new BlockingMergeHost(node);
-    RecordResponse response =
-        host.computeResult(responder -> RecordLookup.answerRequest(host, request, responder));
-    if (request.getErasesConflicts()) {
-      sweeper.sweepShard(ShardId.fromKey(request.getKey()), request.getTerm());
-    }
-    return response;
+    return host.computeResult(responder -> RecordLookup.answerRequest(host, request, responder));
   }
 
   private ShardPlacement getPlacement(ShardId shardId) {

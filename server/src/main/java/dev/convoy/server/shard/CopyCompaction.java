@@ -5,6 +5,7 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -16,7 +17,6 @@ import dev.convoy.protocol.replication.HistoryDemand;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.WriterTask;
-import dev.convoy.server.reconcile.Reconciler;
 import dev.convoy.server.store.CommitStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -154,7 +154,7 @@ final class CopyCompaction {
       case CompactionStep.Sleep _, CompactionStep.Wait _ -> {}
       case CompactionStep.RecordGarbage _ ->
           submitCommand(StoreCommand.newBuilder().setRecordGarbage(true));
-      case CompactionStep.LogReset reset -> logReset(reset, term);
+      case CompactionStep.LogReset _ -> logReset(term);
       case CompactionStep.Upload _ -> copy.maintenance.flushAndStore(store, term).join();
       case CompactionStep.Compact compact -> compactIndex(compact, compactionPermits);
       case CompactionStep.Collect(String manifestKey) -> {
@@ -185,11 +185,8 @@ final class CopyCompaction {
                     "shard " + copy.getShardId() + " has no copy here"));
   }
 
-  private void logReset(CompactionStep.LogReset reset, long term) {
-    if (reset.purgeEnd() > 0) {
-      Reconciler.eraseConflictEntries(context.metadata.getState(), context.transport);
-    }
-    WriterTask task = (writer, index) -> writer.prepareMerge(reset::planRecord, index);
+  private void logReset(long term) {
+    WriterTask task = (writer, index) -> writer.prepareMerge(MergeWriter::putReset, index);
     switch (waitForCommit(copy.runOnWriter(term, task))) {
       case ShardWriteResponse.Committed committed ->
           copy.waitUntilApplied(committed.committedEnd(), COMMIT_TIMEOUT).join();
@@ -211,9 +208,7 @@ final class CopyCompaction {
     permits.acquireUninterruptibly();
     try {
       copy.maintenance
-          .compact(
-              new CompactionSpec(
-                  compact.end(), sortField, compact.purgeEnd(), index.getStream().isEmpty()))
+          .compact(new CompactionSpec(compact.end(), sortField, index.getStream().isEmpty()))
           .join();
     } finally {
       permits.release();

@@ -79,7 +79,7 @@ record FuzzedShard(ShardEngine engine, RecordBatch records) implements AutoClose
         (ShardWriter.Prepared)
             engine.openWriter(1, 1L << 50).prepareMerge(MergeWriter::putReset, INDEX);
     engine.apply(reset.record());
-    engine.compact(new CompactionSpec(engine.getAppliedEnd(), "tag", 0));
+    engine.compact(new CompactionSpec(engine.getAppliedEnd(), "tag"));
   }
 
   /** Runs a search and renders its response. */

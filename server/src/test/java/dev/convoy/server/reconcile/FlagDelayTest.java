@@ -49,7 +49,7 @@ class FlagDelayTest extends ThreeRegionTestCase {
 
   private void followEast(boolean isCompacted) throws IOException {
     if (isCompacted) {
-      east.logReset(0);
+      east.logReset();
     }
     home.follow(east, ALL_RECORDS);
     if (isCompacted) {

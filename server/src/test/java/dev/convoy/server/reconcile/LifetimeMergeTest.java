@@ -270,7 +270,7 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
     Lifetime lifetime = origins.lifetime().withSurvivor(survivorUuid, unseenOrigin);
     var removal = new DocumentRecord("a", origins.withLifetime(lifetime), 1, ByteString.EMPTY);
     east.answerRecordRequest(RecordRequest.newBuilder().addRemovals(removal.toMessage()));
-    east.logReset(0);
+    east.logReset();
     west.follow(east, ALL_RECORDS);
     west.compactLog();
     west.startEpoch(3);
@@ -312,7 +312,7 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
   }
 
   private static void compactLog(Region region) throws IOException {
-    region.logReset(0);
+    region.logReset();
     region.compactLog();
   }
 }

@@ -34,10 +34,8 @@ import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
-import dev.convoy.protocol.compaction.CompactionStep;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.MergeHost;
-import dev.convoy.protocol.merge.Purges;
 import dev.convoy.protocol.merge.RecordLookup;
 import dev.convoy.protocol.merge.Rollback;
 import dev.convoy.protocol.merge.TailExport;
@@ -242,24 +240,13 @@ final class Region implements MergeHost, Closeable {
         .toList();
   }
 
-  void purgeAndCompact() throws IOException {
-    logPurge();
-    compactLog();
-  }
-
-  void logPurge() {
-    logReset(index.getAppliedEnd());
-  }
-
-  void logReset(long purgeEnd) {
-    var reset = new CompactionStep.LogReset(purgeEnd);
-    runTask((taskWriter, entry) -> taskWriter.prepareMerge(reset::planRecord, entry));
+  void logReset() {
+    runTask((taskWriter, entry) -> taskWriter.prepareMerge(MergeWriter::putReset, entry));
     applyPrepared();
   }
 
   void compactLog() throws IOException {
-    index.compact(
-        new CompactionSpec(index.getAppliedEnd(), null, Purges.findPurgeEnd(index.getLineage())));
+    index.compact(new CompactionSpec(index.getAppliedEnd(), null));
   }
 
   long readDigest() throws IOException {

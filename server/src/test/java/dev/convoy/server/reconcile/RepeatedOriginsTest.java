@@ -37,7 +37,7 @@ class RepeatedOriginsTest extends ThreeRegionTestCase {
       home.write(INDEX, "last", "{'v':1}");
       east.markCreatedOutsideCatalog();
       Region compacted = compactedRegion.equals("home") ? home : east;
-      compacted.logReset(0);
+      compacted.logReset();
       compacted.compactLog();
     }
 

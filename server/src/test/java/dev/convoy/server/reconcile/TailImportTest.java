@@ -11,7 +11,6 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.GeneratedId;
-import dev.convoy.model.Origin;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
@@ -19,7 +18,6 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.catalog.DeletionCheck;
-import dev.convoy.protocol.merge.Purges;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -240,46 +238,6 @@ class TailImportTest extends ThreeRegionTestCase {
       assertThat(east.index.getAppliedEnd()).isEqualTo(mergedEnd);
       assertThat(east.index.getLineage().getMarks().covers(other.index.getLineage().getMarks()))
           .isTrue();
-    }
-  }
-
-  @Test
-  void deleteThatAnotherIndexHasPurgedReachesTheDocumentsMergedFromIt() throws IOException {
-    try (var other = new Region(directory, new ShardId(77, 0))) {
-      other.startEpoch(1);
-      other.write(INDEX, "deleted", "{'v':1}");
-      other.write(INDEX, "kept", "{'v':2}");
-      east.startEpoch(2);
-      east.write(INDEX, "own", "{'v':3}");
-      east.importTail(other);
-      logRecordOfHiddenIndex(other, 2);
-      other.startEpoch(3);
-      other.write(DELETE, "deleted", "");
-      other.purgeAndCompact();
-
-      east.startEpoch(4);
-      east.importTail(other);
-
-      assertThat(east.findSource("deleted")).isNull();
-      assertThat(east.findSource("kept")).isEqualTo("{'v':2}");
-      assertThat(east.findSource("own")).isEqualTo("{'v':3}");
-      assertThat(Purges.findHorizon(east.index.getLineage().getMarks())).isEqualTo(Origin.NONE);
-    }
-  }
-
-  @Test
-  void writeOfAnotherIndexThatAPurgeDisplacesReachesTheConflictStream() throws IOException {
-    try (var other = new Region(directory, new ShardId(77, 0))) {
-      other.startEpoch(2);
-      other.write(INDEX, "late", "{'v':1}");
-      logRecordOfHiddenIndex(east, 2);
-      east.startEpoch(3);
-      east.write(DELETE, "unrelated", "");
-      east.purgeAndCompact();
-
-      east.importTail(other);
-
-      assertThat(east.listConflicts()).containsExactly("late{'v':1}");
     }
   }
 

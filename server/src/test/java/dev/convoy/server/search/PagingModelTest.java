@@ -118,8 +118,7 @@ final class PagingModelTest {
         generation,
         openWriter(generation).prepareMerge(MergeWriter::putReset, getIndex(generation)));
     ShardIndex engine = getEngine(generation);
-    engine.compact(
-        new CompactionSpec(engine.getAppliedEnd(), random.nextBoolean() ? "tag" : null, 0));
+    engine.compact(new CompactionSpec(engine.getAppliedEnd(), random.nextBoolean() ? "tag" : null));
   }
 
   /** Pins the new memory tail while it has no deletions. */

@@ -224,7 +224,7 @@ class TermDirectoryTest {
                       MergeWriter::putReset, cluster.metadata.getState().indices().get(uuid));
       applyRecord(uuid, reset.record());
       assertThat(directory.getCoverage().getUncoveredShards()).isEmpty();
-      index.compact(new CompactionSpec(index.getAppliedEnd(), uuid % 2 == 0 ? "tag" : null, 0));
+      index.compact(new CompactionSpec(index.getAppliedEnd(), uuid % 2 == 0 ? "tag" : null));
     }
     reopenDirectory();
     assertThat(directory.getCoverage().getUncoveredShards()).isEmpty();

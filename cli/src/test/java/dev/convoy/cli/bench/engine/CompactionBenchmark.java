@@ -86,7 +86,7 @@ public final class CompactionBenchmark implements Callable<Integer> {
     copy.flush();
     ShardStatistics before = copy.engine().getStatistics();
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    copy.engine().compact(new CompactionSpec(writer.getPreparedEnd(), sortField, 0));
+    copy.engine().compact(new CompactionSpec(writer.getPreparedEnd(), sortField));
     long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
     System.out.printf(
         "%d documents: %.1f MB to %.1f MB, %.1f us/document%n",
