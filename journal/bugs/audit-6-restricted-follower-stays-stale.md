@@ -31,7 +31,7 @@ deleted once the replacement has caught up.
 
 ## Cost
 
-`accept_loss` now also gives up the writes that only a restricted follower holds. One catalog field, from feature level 3 on.
+`accept_loss` also gave up the writes that only a restricted follower holds. Since [identity-2](identity-2-restricted-follower-discards-only-copy.md), that needs the call on the follower too. One catalog field, from feature level 3 on.
 
 ## Same mistake
 

@@ -2,7 +2,7 @@
 
 Promises: A stale copy serves its prefix and rebuilds. One accept_loss clears incomplete.
 Steps: home, east, and a partner that may follow orders. Kill east, write to existing indices, a new one and a new generation, and wait until
-the partner has that. Kill home, start and promote east, accept the loss, and write another document to east.
+the partner has that. Kill home, start and promote east, accept the loss there and on the partner, and write another document to east.
 Expected: the partner gets that document, and has the indices and documents of east.
 Actual: its copy stays stale and incomplete, and every rebuild fails.
 --control kills east only after it has the write too.
@@ -48,6 +48,8 @@ def check_following(cluster, key):
     wait_until(lambda: cluster.send_request("east", "POST", "/_failover/promote")[0] == 200, 60, "east is promoted")
     cluster.call_api("east", "POST", "/_failover/accept_loss")
     cluster.call_api("east", "PUT", "/orders/_doc/3", {"serial": 3})
+    # It gets 403 until the partner has mirrored the leader's decision.
+    wait_until(lambda: cluster.send_request("partner", "POST", "/_failover/accept_loss", authorization=key)[0] == 200, 25)
     expected_count = 3 if IS_CONTROL else 2
     waited = wait_until(lambda: get_document("partner", 3)[0] == 200, 25)
     status, response = get_document("partner", 3)

@@ -205,7 +205,8 @@ public final class TailSources {
    */
   static void acceptLoss(Transaction transaction) {
     if (!Leadership.isLeader(transaction.getCluster())) {
-      throw Following.createWriteError(transaction.getCluster(), "_failover/accept_loss");
+      AbandonedTails.acceptLoss(transaction);
+      return;
     }
     RoleChanges.finishChange(transaction);
     Completeness.acceptLoss(transaction);

@@ -38,6 +38,14 @@ final class LeaderDiscovery {
                   .setJoinedEpoch(response.getEpoch()));
     }
     Completeness.trackLineage(transaction);
+    ClusterInfo current = transaction.getCluster();
+    if (Leadership.isJoining(current) && response.getCluster().equals(current.getLeader())) {
+      boolean isBlocked = isIgnored(response) && response.getEpoch() < current.getEpoch();
+      if (isBlocked != current.getCatalog().getIsJoinBlocked()) {
+        transaction.updateCluster(
+            cluster -> cluster.getCatalogBuilder().setIsJoinBlocked(isBlocked));
+      }
+    }
   }
 
   /** Returns whether the sender holds a copy of this cluster's catalog, and its message counts. */
@@ -115,17 +123,21 @@ final class LeaderDiscovery {
    */
   private static boolean completesJoin(ClusterState state, FailoverMessage message) {
     ClusterInfo cluster = state.cluster();
-    boolean isIgnored =
-        message.getReceiverIsUnlisted() && message.getReceiverBoot().getClusterUuid().isEmpty();
     return Leadership.isJoining(cluster)
         && (message.getCluster().equals(cluster.getLeader())
             || (message.getEpoch() > Epochs.FIRST
                 && Leadership.hasGroup(cluster)
                 && hasSameMembers(cluster, message)))
-        && (message.getEpoch() >= cluster.getEpoch() || (isIgnored && state.indices().isEmpty()))
+        && (message.getEpoch() >= cluster.getEpoch()
+            || (isIgnored(message) && state.indices().isEmpty()))
         && !message.getLineage().isEmpty()
         && (!message.getLeader().equals(cluster.getName())
             || message.getLineage().startsWith(cluster.getUuid()));
+  }
+
+  /** Returns whether the sender does not record this cluster, and so begins no epoch for it. */
+  private static boolean isIgnored(FailoverMessage message) {
+    return message.getReceiverIsUnlisted() && message.getReceiverBoot().getClusterUuid().isEmpty();
   }
 
   /** Operators can promote two clusters to one epoch that has no id. One of them moves on. */

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.Command;
@@ -15,7 +16,7 @@ class AbandonedTailsTest {
 
   @ParameterizedTest
   @CsvSource({"true, true, true", "true, false, false", "false, true, false"})
-  void onlyALimitedFollowerDiscardsAnEpochWhoseLossIsAccepted(
+  void onlyALimitedFollowerDiscardsAnEpochWhoseLossBothClustersHaveAccepted(
       boolean hasLimitedScope, boolean acceptsLoss, boolean isDiscarded) {
     home.update(Completeness::trackLineage);
     home.execute(Command.newBuilder().setAutoCreate("shared"));
@@ -37,6 +38,18 @@ class AbandonedTailsTest {
 
     partner.update(transaction -> CatalogMirror.apply(transaction, snapshot.build()));
 
+    assertThat(AbandonedTails.listEpochs(partner.getState().cluster())).isEmpty();
+    assertThat(partner.getState().indicesByName()).containsKey("lost");
+    assertThat(AbandonedTails.listKeptIndices(partner.getState())).hasSize(isDiscarded ? 1 : 0);
+
+    if (isDiscarded) {
+      partner.update(TailSources::acceptLoss);
+    } else {
+      assertThatThrownBy(() -> partner.update(TailSources::acceptLoss))
+          .hasMessageContaining("read-only in follower");
+    }
+
+    assertThat(AbandonedTails.listKeptIndices(partner.getState())).isEmpty();
     assertThat(AbandonedTails.listEpochs(partner.getState().cluster()).contains(Epochs.FIRST))
         .isEqualTo(isDiscarded);
     assertThat(partner.getState().indicesByName()).containsKey("shared");

@@ -87,6 +87,7 @@ class LeaderDiscoveryTest {
             });
 
     assertThat(Leadership.isJoining(home.getState().cluster())).isEqualTo(hasIndex);
+    assertThat(home.getState().cluster().getCatalog().getIsJoinBlocked()).isEqualTo(hasIndex);
   }
 
   @Test

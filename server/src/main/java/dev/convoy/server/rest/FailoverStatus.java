@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** A node's view of region leadership, for {@code GET /_failover} and as metrics. */
 record FailoverStatus(MetadataNode metadata) {
   void registerMetrics(MonitorRegistry monitor) {
+    monitor.addHealthCheck("following", () -> FollowingProblems.findProblem(metadata.getState()));
     monitor.addGauge(
         "convoy.failover.incomplete", () -> Completeness.mayLackWrites(getCluster()) ? 1 : 0);
     monitor.addGauge(
