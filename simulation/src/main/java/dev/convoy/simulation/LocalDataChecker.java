@@ -370,10 +370,26 @@ final class LocalDataChecker {
               ? other.hasSeen(write)
                   || (!mayBeOffered
                       && (isOffered || other.log.branch.compareTo(write.log.branch) > 0))
-              : other.hasSeen(write) && !isOffered;
+              : other.hasSeen(write) && !isOffered && !mayUpdateUnseenVersion(write, other);
       Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
           !isLater, () -> "%s is visible after %s".formatted(write, other));
     }
+  }
+
+  /**
+   * Returns whether a join may have applied the update {@code write} to an earlier version that
+   * {@code delete} had not seen. A delete in a separate copy spares the resulting document.
+   */
+  private boolean mayUpdateUnseenVersion(Write write, Write delete) {
+    return delete.getSource().isEmpty()
+        && unfollowIdsByUuid.containsKey(delete.index.getUuid())
+        && !write.log.findRecord(write.id).origins().fields().isEmpty()
+        && writes.stream()
+            .filter(earlier -> earlier.id.equals(write.id) && !earlier.getSource().isEmpty())
+            .filter(earlier -> wereMerged(earlier.index.getUuid(), write.index.getUuid()))
+            .anyMatch(
+                earlier ->
+                    earlier.log.branch.compareTo(write.log.branch) < 0 && !delete.hasSeen(earlier));
   }
 
   /** Only a leader's delete removes a version unseen, and only one that was in the catalog. */
