@@ -36,8 +36,8 @@ No rule satisfies both. The successor cannot help: it has acknowledged its write
 
 So the only writes that can be missing are those whose deletion their own leader acknowledged. `index.retention_lease.period` sets the time.
 
-The copies are also released when their leader merges a catalog or begins an epoch. That is not impossible to fix: the merge would have to treat a retained index as absent, and yet keep its files if a member offers the same UUID.
-It was not built. It needs a third cluster that reports, or a restore, between the deletion and the return of the successor.
+The copies are also released when their holder begins an epoch, or merges a member that has seen a later branch and still lists the index. That is not impossible to fix: the
+adoption of that UUID would have to revive the retained entry, with its files. It was not built ([identity-6](bugs/identity-6-promotion-releases-retained-copies.md)). It needs a restore of the former leader, or its promotion before it has reported to its successor.
 
 ## Two clusters both acknowledge after a promotion
 

@@ -29,7 +29,7 @@ public final class CatalogAdoption {
 
   /** Applies the result of {@link CatalogExport#exportChanges}. */
   public static void applyChanges(Transaction transaction, MetadataDelta update) {
-    RetainedDeletions.releaseAll(transaction);
+    releaseListedIndices(transaction, update);
     mergeChanges(transaction, ClusterState.EMPTY.apply(update));
     MemberReports.onChangesMerged(transaction, update.getCluster());
   }
@@ -45,7 +45,7 @@ public final class CatalogAdoption {
     boolean isApplied = true;
     if (update.getBaseVersion() == 0
         && transaction.getCluster().getFailover().getUnadoptedClustersList().contains(member)) {
-      RetainedDeletions.releaseAll(transaction);
+      releaseListedIndices(transaction, update);
       ClusterState reported =
           RetainedDeletions.omitOtherCopies(
               ClusterState.EMPTY.apply(update.toBuilder().clearShards().build()),
@@ -74,7 +74,11 @@ public final class CatalogAdoption {
     UnfollowedCopies.releaseHiddenIndices(transaction, source);
     mergeChanges(transaction, source);
     var adoption = new IndexAdoption(transaction, source);
-    new IndexAdoption(transaction, reported).mergeSharedIndices();
+    List<Long> retainedUuids =
+        transaction.getState().listDeletedIndices().stream().map(IndexInfo::getUuid).toList();
+    ClusterState shared =
+        reported.apply(MetadataDelta.newBuilder().addAllRemovedIndices(retainedUuids).build());
+    new IndexAdoption(transaction, shared).mergeSharedIndices();
     adoption.deleteExpiredPredecessors();
     boolean isDeferred = adoption.awaitsDeletion();
     // Each retry would otherwise add a tail for which the pending deletion waits.
@@ -91,6 +95,32 @@ public final class CatalogAdoption {
     mergeMarks(transaction, source.cluster());
     MemberReports.onCatalogMerged(transaction, source.cluster());
     return true;
+  }
+
+  /**
+   * Removes the {@link RetainedDeletions} that the merge of {@code update} may adopt again. It
+   * ignores the others, whose tails another member may still need.
+   */
+  private static void releaseListedIndices(Transaction transaction, MetadataDelta update) {
+    for (IndexInfo remote : update.getIndicesList()) {
+      IndexInfo local = transaction.getState().indices().get(remote.getUuid());
+      if (local != null
+          && ClusterState.isDeleted(local)
+          && mayOutliveDeletion(update.getCluster(), remote, local)) {
+        transaction.removeIndex(local);
+      }
+    }
+  }
+
+  /** Returns false if {@code member} has merely not mirrored the deletion of {@code deleted}. */
+  private static boolean mayOutliveDeletion(
+      ClusterInfo member, IndexInfo remote, IndexInfo deleted) {
+    return !remote.getOrigin().equals(deleted.getOrigin())
+        || remote.hasPendingDeletion()
+        || UnfollowedCopies.hasUnknownCopy(remote, deleted)
+        || CatalogMarks.BRANCH_ORDER.compare(
+                member.getCatalog().getLatestBranch(), deleted.getRetainedDeletion().getOrigin())
+            > 0;
   }
 
   /** Returns whether the member has lost, since its report, an index whose tail is awaited. */
@@ -152,8 +182,8 @@ public final class CatalogAdoption {
     for (ShardId shardId : transaction.getState().shards().keySet()) {
       ShardPlacement shard = transaction.getShard(shardId);
       int position = TailSources.findSource(shard, member);
-      if (source.indices().containsKey(shard.getKey().getIndexUuid())) {
-        IndexInfo index = transaction.getIndex(shardId.indexUuid());
+      IndexInfo index = transaction.getState().findIndex(shardId.indexUuid());
+      if (index != null && source.indices().containsKey(index.getUuid())) {
         if (addsSources && !index.getStream().isEmpty() && !index.getMayHaveDuplicates()) {
           transaction.putIndex(index.toBuilder().setMayHaveDuplicates(true).build());
         }

@@ -146,7 +146,7 @@ final class ChangeMerger {
   }
 
   private boolean copySetting(CatalogChange change, long indexUuid, String setting) {
-    IndexInfo local = transaction.getState().indices().get(indexUuid);
+    IndexInfo local = transaction.getState().findIndex(indexUuid);
     IndexInfo remote = source.indices().get(indexUuid);
     if (local == null || remote == null) {
       return false;
@@ -177,7 +177,7 @@ final class ChangeMerger {
       return false;
     }
     ClusterState state = transaction.getState();
-    IndexInfo local = state.indices().get(key.getIndexUuid());
+    IndexInfo local = state.findIndex(key.getIndexUuid());
     IndexInfo remote = source.indices().get(key.getIndexUuid());
     if (local == null || remote == null) {
       return false;

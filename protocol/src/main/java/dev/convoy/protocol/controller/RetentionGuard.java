@@ -112,7 +112,7 @@ final class RetentionGuard {
 
   /** Keeps the documents of index {@code uuid} as long as the former policy {@code formerName}. */
   void preserveIndex(long uuid, String formerName) {
-    IndexInfo index = transaction.getState().indices().get(uuid);
+    IndexInfo index = transaction.getState().findIndex(uuid);
     if (index == null) {
       return;
     }

@@ -13,6 +13,7 @@ import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.Unfollow;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,6 +177,28 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     // The spared copy replaces the deleted one in a new placement.
     assertThat(east.getShard("orders").getCreatedVersion() > createdVersionInEast)
         .isEqualTo(!isMirrored);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportOfAnotherMemberKeepsTheCopies(boolean hasMirroredDeletion) {
+    ControllerFixture west = new ControllerFixture("west", 3, "home");
+    west.follow(home, "*");
+    home.deleteIndex("orders");
+    if (hasMirroredDeletion) {
+      west.mirror(home);
+    }
+    home.update(transaction -> MemberReports.requestReport(transaction, "west"));
+
+    home.update(
+        transaction ->
+            CatalogAdoption.applyChanges(
+                transaction, CatalogExport.exportChanges(west.getState(), Map.of())));
+    home.update(transaction -> CatalogAdoption.apply(transaction, west.exportCatalog(0, "home")));
+
+    assertRetained();
+    assertThat(home.getState().shards().values())
+        .allMatch(shard -> shard.getTailSourcesCount() == 0);
   }
 
   @Test
