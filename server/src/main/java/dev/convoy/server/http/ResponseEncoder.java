@@ -130,6 +130,9 @@ final class ResponseEncoder implements AutoCloseable {
     if (compressor != null) {
       headers.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
     }
+    if (!response.warning().isEmpty()) {
+      headers.set(HttpHeaderNames.WARNING, "299 Convoy \"" + response.warning() + "\"");
+    }
     if (response.status() == 429) {
       headers.setInt("Retry-After", 1);
     } else if (response.status() == 401) {

@@ -10,10 +10,21 @@ import tools.jackson.databind.JsonNode;
 /**
  * A response whose body is the first {@code length} bytes of {@code buffer}. The server applies
  * {@code pretty}, {@code filter_path} and the Elasticsearch media types to JSON bodies.
+ *
+ * @param warning the text of a {@code Warning} header, without quotes or backslashes, or ""
  */
-public record RestResponse(int status, String contentType, byte[] buffer, int length) {
+public record RestResponse(
+    int status, String contentType, byte[] buffer, int length, String warning) {
   public static final String JSON_TYPE = "application/json; charset=UTF-8";
   public static final String TEXT_TYPE = "text/plain; charset=UTF-8";
+
+  public RestResponse(int status, String contentType, byte[] buffer, int length) {
+    this(status, contentType, buffer, length, "");
+  }
+
+  public RestResponse withWarning(String text) {
+    return new RestResponse(status, contentType, buffer, length, text);
+  }
 
   public static RestResponse ofJson(JsonNode body) {
     return ofJson(200, body);

@@ -37,6 +37,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class ScrollService {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_BODY_BYTES = 128 << 10;
+  private static final String REPEATED_ID_WARNING =
+      "the first [scroll_id] was sent twice, so this is the third page; if the request was a retry, start a new scroll";
 
   private final SearchService searches;
   private final PointInTimeService pointsInTime;
@@ -165,7 +167,12 @@ final class ScrollService {
               ScrollPosition position = stored.rewindTo(id.pageNumber);
               // A node of an earlier release drops the resolved fields of an unnumbered scroll.
               return readPage(
-                  target, id, position.scroll(), !position.isNumbered(), position::advance);
+                      target, id, position.scroll(), !position.isNumbered(), position::advance)
+                  .thenApply(
+                      page ->
+                          position.repeatsFirstId() && !stored.repeatsFirstId()
+                              ? new Page(page.response.withWarning(REPEATED_ID_WARNING), page.next)
+                              : page);
             })
         .thenCompose(page -> storePosition(request, id, keepAlive, page));
   }

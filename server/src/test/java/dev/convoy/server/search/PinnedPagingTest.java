@@ -90,6 +90,15 @@ final class PinnedPagingTest extends ReadClusterTestCase {
   }
 
   @Test
+  void onlyThePageThatMayFollowALostOneHasAWarning() {
+    Response first = startScroll();
+
+    assertThat(readNextPage(first).warning()).isEmpty();
+    assertThat(readNextPage(first).warning()).contains("this is the third page");
+    assertThat(readNextPage(first).warning()).isEmpty();
+  }
+
+  @Test
   void outdatedScrollIdIsRefusedAndMovesNothing() {
     Response first = startScroll();
     Response second = readNextPage(first);

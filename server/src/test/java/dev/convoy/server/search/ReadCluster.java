@@ -127,7 +127,7 @@ final class ReadCluster implements AutoCloseable {
   }
 
   /** An HTTP status and the parsed body. */
-  record Response(int status, JsonNode body) {
+  record Response(int status, JsonNode body, String warning) {
     List<String> listHitIds() {
       assertThat(status).as(body.toString()).isEqualTo(200);
       return body.at("/hits/hits").valueStream().map(hit -> hit.get("_id").asString()).toList();
@@ -281,7 +281,8 @@ final class ReadCluster implements AutoCloseable {
             response ->
                 new Response(
                     response.status(),
-                    Json.MAPPER.readTree(response.buffer(), 0, response.length())))
+                    Json.MAPPER.readTree(response.buffer(), 0, response.length()),
+                    response.warning()))
         .orTimeout(2, TimeUnit.MINUTES);
   }
 
