@@ -13,7 +13,11 @@ Status: fixed
 - **Same mistake, by reading.** Deletions of policies and alias members. Deletions of streams and indices, also with `ignore_unavailable`, if the partition begins after `DeletionBarrier`.
 - **Fix.** After a 404, and after a deletion that may skip names, `CatalogGate.deleteOnGroupLeader` waits until a majority covers the last change of the leader's branch.
   That covers every kind of deletion. A controller of 034bf420 does not wait.
-- **Not covered, by reading.** An unconfirmed deletion from before the leader's boot or promotion, until the leader makes a change of its own.
+- **Second fix.** After a boot or promotion the leader's branch had no change to wait for, so an unconfirmed deletion from before it was reported as complete. Such a request now
+  logs an empty change first (`CatalogMarks.ensureLastChange`). Logging one at every boot was rejected: it would give each isolated leader a catalog tail.
+  That gap was never reproduced. A script that restarted an isolated leader got 503 without the fix too, for lack of a lease: it takes grants that arrive while catalog polls do not.
+  `FailoverAgentTest.leaderOfAGroupHasAChangeToAwaitAfterItsPromotion` tests the rule.
+- **Limit.** A follower outside the group answers from its own catalog.
 - **Cost.** One more Raft entry for such a request, and up to a round trip to the nearest follower.
 - **Test.** `CatalogGateTest.leaderOfAGroupReportsAMissingNameOnlyWithAMajority`
 - **Script.** `system-tests/cases/security/record_2_repeated_deletion_needs_no_majority.py`

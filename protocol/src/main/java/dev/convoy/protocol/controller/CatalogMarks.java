@@ -96,6 +96,24 @@ public final class CatalogMarks {
         : Optional.empty();
   }
 
+  /**
+   * On the leader of a group, makes an empty change if the current branch has none. A member that
+   * covers the last change then also holds what the leader has from earlier branches.
+   */
+  public static void ensureLastChange(Transaction transaction) {
+    if (lacksLastChange(transaction.getCluster())) {
+      createOrigin(transaction);
+    }
+  }
+
+  /** Returns whether {@link #ensureLastChange} would make a change. */
+  public static boolean lacksLastChange(ClusterInfo cluster) {
+    return FeatureLevel.BRANCHES.isActive(cluster)
+        && Leadership.isLeader(cluster)
+        && Leadership.hasGroup(cluster)
+        && findLastChange(cluster).isEmpty();
+  }
+
   /** Returns the origin of a change that {@code transaction} makes now, and advances the mark. */
   static IndexOrigin createOrigin(Transaction transaction) {
     ClusterInfo cluster = transaction.getCluster();

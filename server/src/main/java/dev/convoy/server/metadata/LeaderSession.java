@@ -116,6 +116,14 @@ final class LeaderSession implements Closeable {
     if (!awaitsGroup) {
       return CompletableFuture.completedFuture(result.build());
     }
+    if (CatalogMarks.lacksLastChange(state.cluster())) {
+      return loop.submit(
+              controller -> {
+                controller.update(System.currentTimeMillis(), CatalogMarks::ensureLastChange);
+                return true;
+              })
+          .thenCompose(_ -> completeBarrier(awaitsGroup));
+    }
     CatalogMarks.findLastChange(state.cluster()).ifPresent(result::setCatalogOrigin);
     return catalogFetcher.waitForMajority(state.cluster(), result.build());
   }
