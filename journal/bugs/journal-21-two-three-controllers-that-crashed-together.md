@@ -2,6 +2,8 @@
 
 Status: open
 
+**This is a limit of the design.** A crashed disk equals a snapshot of it, behind which the third controller may hold a commit. An election could lose that commit. Waiting loses nothing, and a group fails over.
+
 Found by a model tester at commit 034bf420, by reading, and later reproduced. Kind: hang. Trigger: several faults.
 
 ## Promises

@@ -2,6 +2,8 @@
 
 Status: open
 
+**This is a limit of the design.** The correct values were never stored, and a wrong mapping equals a requested one. `GET /_cluster/upgrade` lists the indices that can be affected.
+
 - **Kind.** Wrong answers. Found by a model's reading of the fixed bugs, and then shown on real processes for one of them.
 - **Conditions.** An earlier release logged a damaged value ([journal-11](journal-11-update-logs-damaged-page.md)), stored a replay twice
   ([search-2](search-2-term-directory-persists-corruption.md)), left a field unindexed ([writes-2](writes-2-write-with-stale-mapping.md)),

@@ -2,6 +2,8 @@
 
 Status: open
 
+**This is a limit of the design.** A paused virtual machine stops `CLOCK_BOOTTIME` too, so nothing can trigger a fencing round. One round per request would be synchronous replication. The merge keeps both sides' writes.
+
 - **Kind.** Wrong answer. Found by a model's reading of the fixed bugs, and then shown on real processes.
 - **Conditions.** A leader's machine is suspended across an election, and resumes with both its monotonic clock and its wall clock where
   they had stopped.

@@ -2,6 +2,8 @@
 
 Status: open
 
+**This is a limit of the design.** Old nodes run old code, which no later release can change.
+
 - **Kind.** Lost data and wrong answers. Found by a model's reading of the fixed bugs, and then shown on real processes for one of them.
 - **Conditions.** The feature level is below 3, or a controller of an earlier release leads Raft.
 - **Cause.** Old nodes would misread the new messages and formats. Feature level 3 enables a follower's own branch

@@ -2,6 +2,8 @@
 
 Status: open
 
+**This is a limit of the design.** A cluster that is cut off gets the same messages whether or not a key was revoked. Refusing keys at once would stop searches in every outage.
+
 - **Found by** a model's reading of the fix of [journal-25](journal-25-restore-revives-revoked-key.md), and then shown on real processes.
 - **Kind.** Access. Trigger: a partition, alone or with a restore that nobody detects.
 - **Promises.** Requests need an unrevoked credential. A deleted index does not return, unless a later leader wrote in it.

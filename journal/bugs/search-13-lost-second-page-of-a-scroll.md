@@ -2,6 +2,8 @@
 
 Status: open
 
+**This is a limit of the design.** A retry and a program with a constant id send the same two requests. The third page has a `Warning` header if the first id asked for it (`PinnedPagingTest.onlyThePageThatMayFollowALostOneHasAWarning`).
+
 **Found by:** the fix of search-7, of which this is the remainder.
 
 **How it shows:** the response with the second page is lost after the node has stored the position, and the client repeats its request. It gets the

@@ -4,7 +4,7 @@
 Promise: a replayed create is stored once while it is retained.
 Steps: under $CONVOY_LAST_RELEASE, create an event, move its @timestamp by a day and roll the stream over 11 times. Upgrade, and replay the
 create once the first generation has left the retry window.
-Expected: 409 and one copy. Actual: 201 and two copies.
+Expected: 400, or 409 without the update, and one copy. Actual: 201 and two copies.
 --control leaves the update out.
 """
 import os

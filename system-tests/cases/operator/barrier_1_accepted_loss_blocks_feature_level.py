@@ -1,7 +1,7 @@
 """Promise: one `accept_loss` is enough for a region that is gone for good, also across restarts and promotions.
 
-Steps: south follows a group of three from outside, all on $CONVOY_LAST_RELEASE. Kill south, switch over to east, and accept the loss.
-Restart the group's clusters on the new release.
+Steps: south follows a group of three from outside, all on $CONVOY_LEVEL_3_RELEASE. Kill south, switch over to east, upgrade home and east,
+and accept the loss. Restart the group's clusters, now with west upgraded too.
 Expected: the feature level rises. Actual: it waits for south.
 --control sends `accept_loss` after the restart instead.
 """
@@ -12,12 +12,20 @@ from _operations import IS_CONTROL, get_count, get_feature_level, run_case, star
 from common import call_api, is_writable, wait_until
 from faults import skip_case
 
-LAST_RELEASE = os.environ.get("CONVOY_LAST_RELEASE") or skip_case("CONVOY_LAST_RELEASE is not set")
+LAST_RELEASE = os.environ.get("CONVOY_LEVEL_3_RELEASE") or skip_case("CONVOY_LEVEL_3_RELEASE is not set")
 
 
 def replicate_index(nodes, index):
     store_events(nodes[0].port, index, range(10))
     wait_until(lambda: all(get_count(node.port, index) == 10 for node in nodes), 60, f"every cluster has {index}")
+
+
+def restart_upgraded(nodes: list, group: list):
+    """Returns the leader of `group` after the restart of `nodes`."""
+    stop_nodes(nodes)
+    start_nodes(nodes)
+    wait_until(lambda: any(is_writable(node.port) for node in group), 90, "the group has a writable leader")
+    return next(node for node in group if is_writable(node.port))
 
 
 def run_steps(deployment):
@@ -36,15 +44,13 @@ def run_steps(deployment):
     south.kill()
     call_api(east.port, "POST", "/_failover/promote")
     wait_until(lambda: list(call_api(east.port, "GET", "/_failover")["unreconciled_shards"]) == ["south"], 60, "east awaits only south")
+    leader = restart_upgraded([home, east], group)
     if not IS_CONTROL:
-        call_api(east.port, "POST", "/_failover/accept_loss")
-    stop_nodes(group)
-    start_nodes(group)
-    wait_until(lambda: any(is_writable(node.port) for node in group), 90, "the group has a writable leader")
-    leader = next(node for node in group if is_writable(node.port))
+        call_api(leader.port, "POST", "/_failover/accept_loss")
+    leader = restart_upgraded(group, group)
     if IS_CONTROL:
         call_api(leader.port, "POST", "/_failover/accept_loss")
-    has_risen = wait_until(lambda: (get_feature_level(leader.port) or 0) >= 3, 20) is not None
+    has_risen = wait_until(lambda: (get_feature_level(leader.port) or 0) > 3, 20) is not None
     return not has_risen, f"the leader reports {call_api(leader.port, 'GET', '/_cluster/upgrade')}"
 
 

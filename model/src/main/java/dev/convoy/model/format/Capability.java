@@ -14,6 +14,9 @@ public enum Capability {
   RESTORES(FeatureLevel.CAPABILITIES),
   /** A leader retains the copies of deleted backing, merged and formerly local indices too. */
   RETAINED_TAILS(FeatureLevel.CAPABILITIES),
+
+  /** A follower outside a group grants read leases of 8 s, and waits as long after a boot. */
+  LONG_READ_LEASES(FeatureLevel.CAPABILITIES),
   ;
 
   private final FeatureLevel level;

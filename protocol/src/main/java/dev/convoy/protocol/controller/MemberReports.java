@@ -189,7 +189,8 @@ public final class MemberReports {
 
   /**
    * Excludes every member until it grants or reports, so reads still wait for the report of a
-   * member that grants. A repeated call waives that report too, because its merge may be stalled.
+   * member that grants. A repeated call waives that report too, because its merge may be stalled. A
+   * follower outside the group is excluded until it answers.
    */
   static void acceptLoss(Transaction transaction) {
     List<String> grantors = Members.listGrantors(transaction.getCluster());
@@ -201,7 +202,7 @@ public final class MemberReports {
             member -> member.hasRequiredRound() ? member.setRequiredRound(0) : member);
       }
     }
-    setExcluded(transaction, grantors);
+    setExcluded(transaction, Members.listAll(transaction.getCluster()));
   }
 
   static void cancelRequest(Transaction transaction, String member) {

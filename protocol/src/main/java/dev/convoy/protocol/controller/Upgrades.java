@@ -5,6 +5,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RetentionLease;
 import java.util.ArrayList;
@@ -45,6 +46,23 @@ public final class Upgrades {
 
   public static int getSupportedLevel(NodeInfo node) {
     return Math.max(FeatureLevel.INITIAL.getNumber(), node.getSupportedFeatureLevel());
+  }
+
+  /**
+   * Returns the names of the indices that were created below {@link FeatureLevel#SAFETY_RULES}, and
+   * so may hold what an earlier release stored wrongly.
+   */
+  public static List<String> listLegacyIndices(ClusterState state) {
+    return state.indicesByName().values().stream()
+        .filter(Upgrades::isLegacyIndex)
+        .map(IndexInfo::getName)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns whether {@code index} was created below {@link FeatureLevel#SAFETY_RULES}. */
+  public static boolean isLegacyIndex(IndexInfo index) {
+    return !index.getUsesLocalIncarnations();
   }
 
   public synchronized void recordRequest(String cluster, CatalogRequest request, long nowNanos) {
@@ -104,7 +122,7 @@ public final class Upgrades {
    * no retention lease here, and one whose connections are refused could keep acknowledging writes.
    */
   private static List<String> listAwaitedMembers(ClusterInfo cluster) {
-    // An accepted loss excludes only grantors, so not the followers outside a group.
+    // A loss that was accepted under the third release excludes no follower outside a group.
     List<String> members =
         cluster.getLeadership().getLossAccepted()
             ? Members.listGrantors(cluster)

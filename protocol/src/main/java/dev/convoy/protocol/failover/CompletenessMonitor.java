@@ -26,7 +26,7 @@ final class CompletenessMonitor {
   private static final long FIRST_GRANT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The flag clears only on grants that outlast the commit which clears it. */
-  private static final long MIN_REMAINING_NANOS = WriteLease.READ_DURATION_NANOS / 2;
+  private static final long MIN_REMAINING_NANOS = WriteLease.SHORT_READ_DURATION_NANOS / 2;
 
   private final Leases leases;
   private final Peers peers;
@@ -86,7 +86,9 @@ final class CompletenessMonitor {
       firstGrantDeadlineNanos = nowNanos + FIRST_GRANT_TIMEOUT_NANOS;
     }
     for (String member : cluster.getLeadership().getMembersMap().keySet()) {
-      if (leases.holdsGrant(cluster, member, nowNanos) && peers.hasAnsweredLastRequest(member)) {
+      // A follower outside the group never grants.
+      if ((!grantors.contains(member) || leases.holdsGrant(cluster, member, nowNanos))
+          && peers.hasAnsweredLastRequest(member)) {
         MemberReports.endExclusion(transaction, member);
       }
       long round = MemberReports.getRound(cluster, member);

@@ -75,7 +75,8 @@ final class Election {
   /** A voter that is restored forgets its vote, but then waits for one lease duration. */
   void removeExpiredVotes(ClusterInfo cluster, long nowNanos) {
     long lifetimeNanos =
-        WriteLease.discountClockDrift(WriteLease.getDurationNanos(Leadership.hasGroup(cluster)));
+        WriteLease.discountClockDrift(
+            WriteLease.getDurationNanos(cluster, Leadership.hasGroup(cluster)));
     supporters.values().removeIf(sentAtNanos -> nowNanos - sentAtNanos >= lifetimeNanos);
     if (!supporters.containsKey(cluster.getLeader())) {
       leaderVote = null;

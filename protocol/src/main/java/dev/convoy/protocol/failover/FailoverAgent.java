@@ -222,7 +222,10 @@ public final class FailoverAgent {
     return peers.takeRequests();
   }
 
-  /** A controller that takes over during the wait starts it again. */
+  /**
+   * A controller that takes over during the wait starts it again. The wait does not depend on the
+   * feature level, because a restored cluster may have granted at a higher one.
+   */
   private void advanceBootWait(Transaction transaction, long nowNanos) {
     long elapsedNanos = nowNanos - startNanos;
     if (transaction.getCluster().getBoot().getWait() != BootInfo.Wait.NONE
@@ -297,7 +300,7 @@ public final class FailoverAgent {
   private long grantLease(
       Transaction transaction, FailoverMessage request, long nowNanos, long confirmedAtNanos) {
     ClusterInfo cluster = transaction.getCluster();
-    Grant grant = OwnGrant.describeGrant(request);
+    Grant grant = OwnGrant.describeGrant(cluster, request);
     if (request.getEpoch() != cluster.getEpoch()
         || !request.getCluster().equals(cluster.getLeader())
         || Leadership.hasResigned(cluster)
@@ -417,7 +420,7 @@ public final class FailoverAgent {
     election.removeExpiredVotes(transaction.getCluster(), nowNanos);
     FailoverMessage leaderVote = election.getLeaderVote();
     if (leaderVote != null) {
-      releasedGrant = OwnGrant.describeGrant(leaderVote);
+      releasedGrant = OwnGrant.describeGrant(transaction.getCluster(), leaderVote);
       ownGrant.releaseGrant(transaction, releasedGrant, nowNanos);
     }
     ClusterInfo cluster = transaction.getCluster();

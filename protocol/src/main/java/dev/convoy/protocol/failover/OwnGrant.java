@@ -23,24 +23,29 @@ final class OwnGrant {
     expiresAtNanos = nowNanos + cluster.getLeadership().getGrant().getDurationNanos();
   }
 
-  /** Describes a grant to the sender of {@code message} in its epoch. */
-  static Grant describeGrant(FailoverMessage message) {
+  /** Describes a grant of {@code grantor} to the sender of {@code message} in its epoch. */
+  static Grant describeGrant(ClusterInfo grantor, FailoverMessage message) {
     return describeGrant(
-        message.getCluster(), message.getBoot(), message.getEpoch(), message.getGroupCount() > 0);
+        grantor,
+        message.getCluster(),
+        message.getBoot(),
+        message.getEpoch(),
+        message.getGroupCount() > 0);
   }
 
   /** Describes the grant of {@code leader} to itself. */
   static Grant describeGrant(ClusterInfo leader) {
     return describeGrant(
-        leader.getName(), leader.getBoot(), leader.getEpoch(), Leadership.hasGroup(leader));
+        leader, leader.getName(), leader.getBoot(), leader.getEpoch(), Leadership.hasGroup(leader));
   }
 
-  private static Grant describeGrant(String holder, BootInfo boot, long epoch, boolean inGroup) {
+  private static Grant describeGrant(
+      ClusterInfo grantor, String holder, BootInfo boot, long epoch, boolean inGroup) {
     return Grant.newBuilder()
         .setHolder(holder)
         .setHolderBootId(Boots.getId(boot))
         .setEpoch(epoch)
-        .setDurationNanos(WriteLease.getDurationNanos(inGroup))
+        .setDurationNanos(WriteLease.getDurationNanos(grantor, inGroup))
         .build();
   }
 

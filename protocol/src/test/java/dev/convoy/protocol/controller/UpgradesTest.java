@@ -81,6 +81,14 @@ class UpgradesTest {
     assertThat(listBlockers()).isEmpty();
   }
 
+  @Test
+  void listsTheIndicesFromBeforeLevel3() {
+    state.addIndicesBuilder().setUuid(1).setName("old");
+    state.addIndicesBuilder().setUuid(2).setName("new").setUsesLocalIncarnations(true);
+    assertThat(Upgrades.listLegacyIndices(ClusterState.EMPTY.apply(state.build())))
+        .containsExactly("old");
+  }
+
   private void recordPromotion() {
     state
         .getClusterBuilder()

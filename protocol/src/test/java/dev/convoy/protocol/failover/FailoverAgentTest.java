@@ -10,6 +10,7 @@ import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.EpochProofs;
@@ -259,6 +260,51 @@ class FailoverAgentTest {
     cutLinks.clear();
     runSeconds(5);
     assertThat(west.getCluster().getLeadership().getExcludedMembersList()).isEmpty();
+  }
+
+  @Test
+  void acceptedLossExcludesAFollowerOutsideTheGroupOnlyWhileItIsSilent() {
+    startGroup(5, 0);
+    Region home = regions.get("home");
+    for (String name : NAMES) {
+      ControllerFixture fixture = regions.get(name).fixture;
+      fixture.execute(Command.newBuilder().setSetFailoverGroup(FailoverGroup.getDefaultInstance()));
+      if (NAMES.indexOf(name) < 3) {
+        fixture.execute(
+            Command.newBuilder()
+                .setSetFailoverGroup(
+                    FailoverGroup.newBuilder().addAllClusters(NAMES.subList(0, 3))));
+      }
+    }
+    isolate("south");
+    runSeconds(5);
+
+    home.fixture.execute(Command.newBuilder().setAcceptLoss(true));
+    runSeconds(3);
+    assertThat(home.getCluster().getLeadership().getExcludedMembersList()).containsExactly("south");
+    home.restartController(true);
+    runSeconds(20);
+    assertThat(home.getCluster().getLeadership().getExcludedMembersList()).containsExactly("south");
+
+    cutLinks.clear();
+    runSeconds(5);
+    assertThat(home.getCluster().getLeadership().getExcludedMembersList()).isEmpty();
+  }
+
+  @Test
+  void leaderOfAGroupHasAChangeToAwaitAfterItsPromotion() {
+    startGroup(3, 0);
+    Region west = regions.get("west");
+    west.promote(false);
+    runSeconds(3);
+    assertThat(CatalogMarks.findLastChange(west.getCluster())).isEmpty();
+
+    for (int count = 0; count < 2; count++) {
+      west.fixture.getController().update(0, CatalogMarks::ensureLastChange);
+    }
+
+    assertThat(CatalogMarks.findLastChange(west.getCluster()).orElseThrow().getVersion())
+        .isEqualTo(1);
   }
 
   @Test

@@ -109,6 +109,7 @@ public final class ControllerEndpoints {
     state.nodes().forEach((name, node) -> levels.put(name, Upgrades.getSupportedLevel(node)));
     ArrayNode blockers = response.putArray("waiting_for");
     findLeader(reports).ifPresent(leader -> leader.getUpgradeBlockersList().forEach(blockers::add));
+    Upgrades.listLegacyIndices(state).forEach(response.putArray("indices_before_level_3")::add);
     return RestResponse.ofJson(response);
   }
 

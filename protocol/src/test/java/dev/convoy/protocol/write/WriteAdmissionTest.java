@@ -1,0 +1,80 @@
+package dev.convoy.protocol.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteErrors;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.TimeRangeSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class WriteAdmissionTest {
+  private static final ShardId SHARD_ID = new ShardId(1, 0);
+  private static final long STORED_MILLIS = 1_000;
+  private static final long OTHER_MILLIS = 2_000;
+
+  /** Has an event of {@code version} for every id. */
+  private record StoredEvent(long version) implements WriteAdmission.Documents {
+    @Override
+    public List<WriteAdmission.Document> findDocuments(List<String> ids, IndexInfo index) {
+      return List.of(new WriteAdmission.Document(version, OptionalLong.of(STORED_MILLIS)));
+    }
+
+    @Override
+    public TimeRangeSet findTimeRanges(List<WriteItem> items, IndexInfo index) {
+      return TimeRangeSet.getDefaultInstance();
+    }
+  }
+
+  @Test
+  void createIsRefusedIfAnUpdateMayHaveChangedTheTimestampOfItsId() throws IOException {
+    assertThat(getStatus(checkId(/* isLegacyIndex= */ true, 2, OTHER_MILLIS))).isEqualTo(400);
+    assertThat(getStatus(checkId(/* isLegacyIndex= */ true, 2, STORED_MILLIS))).isEqualTo(409);
+  }
+
+  @Test
+  void idIsReusableIfTheTimestampOfItsEventCannotHaveChanged() throws IOException {
+    assertThat(checkId(/* isLegacyIndex= */ true, 1, OTHER_MILLIS))
+        .isEqualTo(WriteErrors.ROLLED_OVER);
+    assertThat(checkId(/* isLegacyIndex= */ false, 2, OTHER_MILLIS))
+        .isEqualTo(WriteErrors.ROLLED_OVER);
+  }
+
+  private static int getStatus(WriteResult result) {
+    return ((WriteResult.Failure) result).error().getStatus();
+  }
+
+  private static WriteResult checkId(boolean isLegacyIndex, long version, long timestampMillis)
+      throws IOException {
+    MetadataDelta.Builder snapshot = MetadataDelta.newBuilder();
+    snapshot
+        .addIndicesBuilder()
+        .setUuid(SHARD_ID.indexUuid())
+        .setStream("events")
+        .setShardCount(1)
+        .setRolledOverMillis(1)
+        .setRolledOverRunningMillis(1)
+        .setUsesLocalIncarnations(!isLegacyIndex);
+    snapshot.addShardsBuilder().setKey(SHARD_ID.toKey()).setTerm(1);
+    ClusterState state = ClusterState.EMPTY.apply(snapshot.build());
+    long condition = WriteItem.UNCONDITIONAL;
+    var create = new WriteItem(WriteItem.Type.CREATE, "a", condition, condition, new byte[0], 0, 0);
+    var write =
+        new ShardWrite(
+            SHARD_ID,
+            1,
+            RequestId.INTERNAL,
+            ShardWrite.FIRST_ATTEMPT,
+            List.of(create.toIdCheck(timestampMillis)));
+    var admission = new WriteAdmission(state, SHARD_ID, 1, new StoredEvent(version));
+    return ((WriteAdmission.Answer) admission.admitWrite(state, write)).results().getFirst();
+  }
+}
