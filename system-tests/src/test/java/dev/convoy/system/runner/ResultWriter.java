@@ -7,6 +7,7 @@ import org.junit.platform.engine.TestExecutionResult;
 import org.junit.platform.engine.support.descriptor.MethodSource;
 import org.junit.platform.launcher.TestExecutionListener;
 import org.junit.platform.launcher.TestIdentifier;
+import org.junit.platform.launcher.TestPlan;
 
 /**
  * Writes the status, unique id, name and message of each test, and of each container that fails or
@@ -15,6 +16,7 @@ import org.junit.platform.launcher.TestIdentifier;
 final class ResultWriter implements TestExecutionListener {
   private final PrintWriter output;
   private final Map<TestIdentifier, Long> startNanos = new ConcurrentHashMap<>();
+  private volatile Throwable lastFailure;
 
   ResultWriter(PrintWriter output) {
     this.output = output;
@@ -45,6 +47,15 @@ final class ResultWriter implements TestExecutionListener {
     System.out.printf("[%s] %s (%.1f s)%n", status, formatName(test), seconds);
     if (status.equals("failed")) {
       result.getThrowable().ifPresent(failure -> failure.printStackTrace(System.out));
+      result.getThrowable().ifPresent(failure -> lastFailure = failure);
+    }
+  }
+
+  /** Repeats the last failure, because the runner shows only the end of the output. */
+  @Override
+  public void testPlanExecutionFinished(TestPlan plan) {
+    if (lastFailure != null) {
+      lastFailure.printStackTrace(System.out);
     }
   }
 
