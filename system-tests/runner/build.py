@@ -69,10 +69,10 @@ def build_product() -> None:
 
 
 def build_release(commit: str) -> Optional[pathlib.Path]:
-    """Returns the release's launcher, or None if the Git history lacks the commit."""
+    """Returns the directory of the built release, or None if the Git history lacks the commit."""
     directory = TARGET_DIRECTORY / "releases" / commit
     build = subprocess.run([ROOT_DIRECTORY / "bin/build-release", commit, directory])
     if build.returncode == MISSING_COMMIT_STATUS:
         return None
     build.check_returncode()
-    return directory / "bin/convoy"
+    return directory

@@ -34,12 +34,12 @@ def find_java_home() -> pathlib.Path:
 
 
 class Installation:
-    """Copies the current jars, unless that has been done, and deletes the copies that no runner uses."""
+    """Copies the jars that were built in `source_directory`, unless that has been done, and deletes the copies that no runner uses."""
 
-    def __init__(self) -> None:
+    def __init__(self, source_directory: pathlib.Path = ROOT_DIRECTORY) -> None:
         self.java_home = find_java_home()
         files = [(path, destination) for destination, patterns in COPIED_FILES.items()
-                 for pattern in patterns for path in sorted(ROOT_DIRECTORY.glob(pattern))]
+                 for pattern in patterns for path in sorted(source_directory.glob(pattern))]
         digest = hashlib.sha256(str(ROOT_DIRECTORY).encode())
         for path in [self.java_home / "release", pathlib.Path(__file__), *(path for path, _ in files)]:
             digest.update(path.read_bytes())

@@ -25,11 +25,15 @@ class Result:
 
 @dataclasses.dataclass(frozen=True)
 class JobContext:
-    """`environment` marks the job's processes. Only a job with `needs_ports` may use `base_port`."""
+    """`environment` marks the job's processes. Only a job with `needs_ports` may use `base_port`.
+
+    Linux can divide the CPU by session. Without `has_own_session`, all jobs together would get the share of one node.
+    """
     environment: dict[str, str]
     log_path: pathlib.Path
     timeout_seconds: float
     base_port: int
+    has_own_session: bool
 
     def run_process(self, command: Sequence[Union[str, pathlib.Path]], directory: pathlib.Path,
                     extra_environment: Optional[dict[str, str]] = None, timeout_seconds: Optional[float] = None) -> tuple[int, str]:
@@ -38,7 +42,8 @@ class JobContext:
         with open(self.log_path, "a+b") as log_file:
             start_offset = log_file.tell()
             with subprocess.Popen(command, cwd=directory, env={**self.environment, **(extra_environment or {})},
-                                  stdin=subprocess.DEVNULL, stdout=log_file, stderr=subprocess.STDOUT) as process:
+                                  stdin=subprocess.DEVNULL, stdout=log_file, stderr=subprocess.STDOUT,
+                                  start_new_session=self.has_own_session) as process:
                 try:
                     process.wait(timeout_seconds)
                 except subprocess.TimeoutExpired:

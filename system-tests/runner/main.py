@@ -12,7 +12,7 @@ from .installation import Installation, find_java_home
 from .jobs import Job, Selection, read_quick_subset
 from .junit import list_junit_jobs
 from .machine import PORT_BLOCK_COUNT, PORTS_PER_JOB, count_cores, get_memory_mib, reserve_ports
-from .paths import TARGET_DIRECTORY
+from .paths import ROOT_DIRECTORY, TARGET_DIRECTORY
 from .report import Report, has_failed
 from .scheduler import Capacity, JobQueue, run_jobs
 from .scripts import list_script_jobs
@@ -33,6 +33,8 @@ def parse_arguments(is_scripts_only: bool) -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=sys.maxsize, help="the most jobs at a time; default: as cores and memory allow")
     parser.add_argument("--base-port", type=int, default=10000,
                         help=f"the scripts use up to {PORT_BLOCK_COUNT} blocks of {PORTS_PER_JOB} ports from here")
+    if is_scripts_only:
+        parser.add_argument("--commit", help="run the product of this commit, to see a script fail before its fix")
     arguments = parser.parse_args()
     if arguments.jobs < 1:
         parser.error(f"--jobs must be at least 1, but is {arguments.jobs}")
@@ -49,11 +51,14 @@ def prepare_jobs(arguments: argparse.Namespace, is_scripts_only: bool) -> list[J
     with concurrent.futures.ThreadPoolExecutor() as executor:
         # Otherwise the first job that needs a release builds it.
         release_builds = executor.map(build_release, RELEASE_COMMITS.values() if arguments.all else ())
-        if is_scripts_only:
-            build_product()
-        else:
+        source_directory = ROOT_DIRECTORY
+        if not is_scripts_only:
             build_tests(java_home)
-        installation = Installation()
+        elif arguments.commit:
+            source_directory = build_release(arguments.commit) or sys.exit(f"The Git history lacks --commit {arguments.commit}.")
+        else:
+            build_product()
+        installation = Installation(source_directory)
         jobs = list_script_jobs(selection, installation)
         if not is_scripts_only:
             jobs += list_junit_jobs(selection, installation)

@@ -1,5 +1,4 @@
 """Runs jobs side by side, longest first, within the machine's cores and memory. See journal/test-time.md."""
-import collections
 import dataclasses
 import os
 import pathlib
@@ -10,7 +9,7 @@ import time
 import traceback
 from typing import Iterator, Optional, Sequence
 
-from .costs import DEFAULT_COST, Cost
+from .costs import Cost, estimate_cost
 from .jobs import Job, JobContext, Result, Status
 from .machine import CpuMeter, PortBlock, reserve_ports
 from .processes import ProcessTracker
@@ -18,8 +17,8 @@ from .processes import ProcessTracker
 # The remainder is slack for the bursts of fault tests. Background jobs use it in between.
 FOREGROUND_CPU_SHARE = 0.75
 MEMORY_SHARE = 0.7
-# No foreground job starts above this measured utilization, which corrects an outdated table of costs.
-MAX_UTILIZATION = 0.85
+# The weight of a sample in the mean utilization. Without the mean, each short dip would admit more jobs.
+SMOOTHING_FACTOR = 0.15
 # The start of a cluster is its busiest moment, so starts are spread out.
 START_INTERVAL_SECONDS = 0.25
 SAMPLE_INTERVAL_SECONDS = 0.5
@@ -46,7 +45,7 @@ class JobQueue:
     """Decides which job starts next. No job overtakes a longer one of its class, so a large job cannot starve."""
 
     def __init__(self, jobs: Sequence[Job], costs: dict[str, Cost], capacity: Capacity) -> None:
-        self.costs, self.capacity = collections.defaultdict(lambda: DEFAULT_COST, costs), capacity
+        self.costs, self.capacity = {job.name: estimate_cost(job.name, costs) for job in jobs}, capacity
         self.pending = sorted(jobs, key=lambda job: (-self.costs[job.name].seconds, job.name))
         self.running: list[Job] = []
 
@@ -57,8 +56,8 @@ class JobQueue:
         """Returns at most one job of each class. A job that exceeds the capacity runs alone."""
         foreground, background = (next((job for job in self.pending if job.is_background == flag), None) for flag in (False, True))
         foreground_limit = FOREGROUND_CPU_SHARE * self.capacity.core_count
-        # Other users of the cores can at most halve the concurrency.
-        admission_limit = foreground_limit / 2 if utilization > MAX_UTILIZATION else foreground_limit
+        # The measurement corrects an outdated table of costs. Other users of the cores cannot stop the run altogether.
+        admission_limit = foreground_limit / 4 if utilization > FOREGROUND_CPU_SHARE else foreground_limit
         background_limit = self.capacity.core_count - (foreground_limit if foreground else self.sum_cores(False))
         return [job for job, limit in ((foreground, admission_limit), (background, background_limit)) if job and self.fits(job, limit)]
 
@@ -102,20 +101,22 @@ def run_jobs(job_queue: JobQueue, log_directory: pathlib.Path, first_port: int) 
                 return False
             port_blocks[job] = ports
         context = JobContext(tracker.create_environment(job.name), log_directory / f"{job.name}.log",
-                             max(MIN_TIMEOUT_SECONDS, 10 * job_queue.costs[job.name].cpu_seconds), ports.base_port if ports else 0)
+                             max(MIN_TIMEOUT_SECONDS, 10 * job_queue.costs[job.name].cpu_seconds), ports.base_port if ports else 0,
+                             has_own_session=sys.platform == "linux" and not job.is_background)
         start_time = time.monotonic()
         threading.Thread(target=lambda: ended_jobs.put((job, run_job(job, context), time.monotonic() - start_time, context.log_path)),
                          daemon=True).start()
         job_queue.mark_started(job)
         return True
 
-    sample_time, utilization = 0.0, 0.0
+    sample_time = utilization = mean_utilization = 0.0
     try:
         while job_queue.pending or job_queue.running:
             if time.monotonic() - sample_time >= SAMPLE_INTERVAL_SECONDS:
                 tracker.sample_usage()
                 sample_time, utilization = time.monotonic(), cpu_meter.measure_utilization()
-            for job in job_queue.list_startable(utilization):
+                mean_utilization += SMOOTHING_FACTOR * (utilization - mean_utilization)
+            for job in job_queue.list_startable(max(utilization, mean_utilization)):
                 if start_job(job):
                     break
             time.sleep(START_INTERVAL_SECONDS)

@@ -84,9 +84,9 @@ class ScriptJob(Job):
         environment = {"CONVOY": str(launcher), "BASE_PORT": str(context.base_port), "PYTHONPATH": str(CASES_DIRECTORY / "lib"),
                        "PYTHONDONTWRITEBYTECODE": "1"}
         for variable, commit in RELEASE_COMMITS.items():
-            release_launcher = build_release(commit)
-            if release_launcher:
-                environment[variable] = str(release_launcher)
+            release_directory = build_release(commit)
+            if release_directory:
+                environment[variable] = str(release_directory / "bin/convoy")
             elif variable in source:
                 return Status.SKIPPED, f"the Git history lacks commit {commit}"
         for attempt in range(1, MAX_ATTEMPT_COUNT + 1):

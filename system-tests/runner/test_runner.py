@@ -7,7 +7,7 @@ import sys
 import tempfile
 import unittest
 
-from .costs import Cost
+from .costs import DEFAULT_COST, Cost, estimate_cost
 from .jobs import Job, JobContext, Result, Selection, Status
 from .junit import TestMethod, parse_results
 from .scheduler import Capacity, JobQueue, run_jobs
@@ -65,6 +65,11 @@ class SchedulerTest(unittest.TestCase):
             self.assertCountEqual(started, jobs)
             durations = [costs[job.name].seconds for job in started if not job.is_background]
             self.assertEqual(durations, sorted(durations, reverse=True))
+
+    def test_new_job_gets_the_cost_of_its_closest_relatives(self) -> None:
+        costs = {"system.A#first": Cost(10, 10, 100), "system.A#second": Cost(20, 60, 300), "system.B": Cost(500, 500, 900)}
+        self.assertEqual(estimate_cost("system.A#third", costs), Cost(20, 40, 200))
+        self.assertEqual(estimate_cost("server.search", costs), DEFAULT_COST)
 
     def test_job_without_a_test_or_with_an_exception_fails(self) -> None:
         for job in (EmptyJob("empty"), RaisingJob("raising")):
