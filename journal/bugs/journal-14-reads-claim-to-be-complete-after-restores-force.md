@@ -12,6 +12,7 @@ Status: open
   - A cluster that was restored from before it had a follower answered as complete until that follower reached it. Its object store now lists the
     members (`LeaderRecords`, `MembershipWithoutGroupTest.leaderAwaitsAFollowerThatOnlyItsStoreRemembers`). The store answers about a second after the
     boot. Waiting for it would make every cluster without followers `incomplete` whenever it boots while its store is down.
+  - A restore from file copies went unnoticed ([disks-3](disks-3-file-copy-passes-for-restart.md)).
   - `mark_restored` had no effect at feature level 1 (operator-5).
   - A restore went unnoticed although the store held a later upload, or the backup was over 70 s old ([rollback-1](rollback-1-unmarked-restore-behind-store.md)).
 - **Why no fix is possible for the rest.**

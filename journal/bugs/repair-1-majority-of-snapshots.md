@@ -25,6 +25,8 @@ The election begins an incarnation, so a follower that has the writes returns th
 
 ## Fixed part
 
+[disks-3](disks-3-file-copy-passes-for-restart.md) detects file copies, which leaves volume snapshots.
+
 [rollback-1](rollback-1-unmarked-restore-behind-store.md) notices the restore of a majority of the controllers if the store has received an upload or its minutely position since
 the snapshots. If the controllers were not restored, `Candidate` takes the uploaded writes from the commit that the catalog names.
 

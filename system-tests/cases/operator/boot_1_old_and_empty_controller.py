@@ -12,7 +12,7 @@ import sys
 
 from _operations import IS_CONTROL, run_case, start_nodes, store_events, wait_for_green
 
-from common import call_api, count_documents, send_request, wait_until
+from common import call_api, count_documents, restore_snapshot, send_request, wait_until
 
 
 def run_steps(deployment):
@@ -34,8 +34,7 @@ def run_steps(deployment):
     emptied.kill()
     shutil.rmtree(emptied.data_directory)
     if not IS_CONTROL:
-        shutil.rmtree(restored.data_directory)
-        os.rename(snapshot_directory, restored.data_directory)
+        restore_snapshot(snapshot_directory, restored.data_directory)
     restored.start()
     emptied.start()
     if is_paused:

@@ -6,7 +6,7 @@ Expected: every event is served, after `_repair?accept_data_loss=true` if health
 """
 from _operations import IS_CONTROL, copy_directory, get_count, run_case, start_nodes, stop_nodes, store_events, wait_for_green
 
-from common import call_api, send_request, wait_until
+from common import call_api, restore_snapshot, send_request, wait_until
 
 
 def run_steps(deployment):
@@ -26,7 +26,7 @@ def run_steps(deployment):
             start_nodes(group)
     stop_nodes(nodes)
     for node in nodes:
-        copy_directory(node.data_directory + ".old", node.data_directory)
+        restore_snapshot(node.data_directory + ".old", node.data_directory)
     start_nodes(nodes)
     call_api(port, "POST", "/_failover/mark_restored")
     call_api(port, "POST", "/_failover/accept_loss")

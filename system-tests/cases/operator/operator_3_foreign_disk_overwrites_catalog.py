@@ -12,7 +12,7 @@ import os
 import shutil
 import time
 
-from _operations import IS_CONTROL, copy_directory, get_count, run_case, start_nodes, stop_nodes, store_events, wait_for_green
+from _operations import IS_CONTROL, get_count, run_case, start_nodes, stop_nodes, store_events, wait_for_green
 
 from common import call_api, count_documents, log_message, wait_until
 
@@ -50,7 +50,8 @@ def run_steps(deployment):
     log_message("exit statuses with the wrong disk:", [node.process.poll() for node in nodes])
     stop_nodes(nodes)
 
-    copy_directory(own_disk, nodes[2].data_directory)
+    shutil.rmtree(nodes[2].data_directory, ignore_errors=True)
+    os.rename(own_disk, nodes[2].data_directory)
     for node in nodes:
         node.start()
     is_served = wait_until(lambda: any(get_count(node.port, "orders") == 500 for node in nodes), 35)

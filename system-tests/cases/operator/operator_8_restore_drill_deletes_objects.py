@@ -7,9 +7,9 @@ Expected: the objects of the original's current commits stay.
 Actual: the copy deletes them within seconds, and the original stays green.
 --control starts the second node on an empty disk.
 """
-from _operations import IS_CONTROL, copy_directory, get_bucket_directory, get_store_config, list_files, run_case, store_events
+from _operations import IS_CONTROL, get_bucket_directory, get_store_config, list_files, run_case, store_events
 
-from common import call_api, is_writable, send_request, wait_until
+from common import call_api, is_writable, send_request, restore_snapshot, wait_until
 
 
 def run_steps(deployment):
@@ -19,7 +19,7 @@ def run_steps(deployment):
     store_events(port, "before", range(10))
     if not IS_CONTROL:
         cluster.run_command("pause", "home-0")
-        copy_directory(cluster.list_nodes()[0]["data_dir"], drill.data_directory)
+        restore_snapshot(cluster.list_nodes()[0]["data_dir"], drill.data_directory)
         cluster.run_command("resume", "home-0")
     store_events(port, "after", range(200))
     store_events(port, "before", range(10, 20))

@@ -9,9 +9,9 @@ Actual: it finds the copy's boot in the store, takes a new cluster_uuid, and `ma
 """
 import time
 
-from _operations import IS_CONTROL, copy_directory, get_store_config, run_case, store_events
+from _operations import IS_CONTROL, get_store_config, run_case, store_events
 
-from common import call_api, count_documents, is_writable, log_message, wait_until
+from common import call_api, count_documents, is_writable, log_message, restore_snapshot, wait_until
 
 
 def run_steps(deployment):
@@ -22,7 +22,7 @@ def run_steps(deployment):
     original_uuid = call_api(port, "GET", "/")["cluster_uuid"]
     if not IS_CONTROL:
         cluster.run_command("pause", "home-0")
-        copy_directory(cluster.list_nodes()[0]["data_dir"], drill.data_directory)
+        restore_snapshot(cluster.list_nodes()[0]["data_dir"], drill.data_directory)
         cluster.run_command("resume", "home-0")
     drill.start()
     wait_until(lambda: drill.has_joined() or not drill.is_running(), 30)

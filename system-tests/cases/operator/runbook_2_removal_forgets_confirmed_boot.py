@@ -7,7 +7,7 @@ Expected: the shard is quarantined, and no read succeeds without the 50 events.
 """
 from _operations import IS_CONTROL, copy_directory, run_case, start_nodes, store_events, wait_for_green
 
-from common import call_api, count_documents, send_request, wait_until
+from common import call_api, count_documents, restore_snapshot, send_request, wait_until
 
 
 def run_steps(deployment):
@@ -28,7 +28,7 @@ def run_steps(deployment):
     holder.kill()
     if not IS_CONTROL:
         wait_until(lambda: send_request(port, "POST", f"/_nodes/{holder.name}/_remove")[0] == 200, 60, "the node is removed")
-    copy_directory(holder.data_directory + ".old", holder.data_directory)
+    restore_snapshot(holder.data_directory + ".old", holder.data_directory)
     start_nodes([holder])
     wait_until(lambda: get_health().get("status") == "green" or "quarantined_copies" in str(get_health()), 60,
                "the shard starts or is quarantined")

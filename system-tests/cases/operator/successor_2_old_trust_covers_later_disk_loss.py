@@ -2,7 +2,7 @@
 
 Steps: as in starts-1, S wins an election after `_trust_local_log`, and is paused and cut off before its first message. R and E create an
 index with 100 events. Kill R. Restart E without its Raft files. Resume S. Start R.
-Expected: the events are served, or the cluster waits for an operator. Actual: R moves its Raft files aside, and the index gets 404.
+Expected: the events are served, at the latest after the call that a `problem` asks for. Actual: R moves its Raft files aside, and the index gets 404.
 --control keeps the Raft files of E.
 This case depends on timing.
 """
@@ -11,9 +11,9 @@ import shutil
 import signal
 
 from _operations import IS_CONTROL, get_count, run_case, start_nodes
-from _revivals import TransportProxy, list_controllers, store_events_behind_paused_winner
+from _revivals import TransportProxy, list_controllers, store_events_behind_paused_winner, trust_log
 
-from common import BASE_PORT, send_request, wait_until
+from common import BASE_PORT, log_message, send_request, wait_until
 
 
 def run_steps(deployment):
@@ -35,10 +35,22 @@ def run_steps(deployment):
         return send_request(returning.port, "GET", "/after/_count", timeout=3)[0]
 
     wait_until(lambda: get_count_status() in (200, 404), 60)
-    status = get_count_status()
+
+    def is_trust_requested():
+        """Requires an answer from every controller, because the call must go to the most recent log."""
+        controllers = list_controllers(trusted)
+        return (any("[last_log_term]" in (entry["problem"] or "") for entry in controllers)
+                and all(entry["last_log_index"] != 0 for entry in controllers))
+
+    if get_count_status() not in (200, 404) and wait_until(is_trust_requested, 60):
+        newest = max(list_controllers(trusted), key=lambda entry: (entry["last_log_term"], entry["last_log_index"]))
+        log_message("trusting", newest["name"])
+        trust_log(next(node for node in nodes if node.name == newest["name"]))
+    wait_until(lambda: get_count_status() == 404 or get_count(returning.port, "after") == 100, 90)
+    log_message(*list_controllers(trusted))
+    status, count = get_count_status(), get_count(returning.port, "after")
     is_abandoned = bool(glob.glob(returning.data_directory + "/raft-abandoned-*"))
-    return status == 404 or is_abandoned, (f"status {status}, count {get_count(returning.port, 'after')}; "
-                                           f"R moved its Raft files aside: {is_abandoned}")
+    return count != 100 or is_abandoned, f"status {status}, count {count}; R moved its Raft files aside: {is_abandoned}"
 
 
 run_case(run_steps)

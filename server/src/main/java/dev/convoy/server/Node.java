@@ -44,6 +44,7 @@ import dev.convoy.server.shard.DiskIdentity;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.RecoveryProgress;
 import dev.convoy.server.store.StoreModule;
+import dev.convoy.server.store.StoredControllers;
 import dev.convoy.server.write.WriteModule;
 import dev.convoy.server.write.WriteOptions;
 import dev.convoy.transport.NettyTransport;
@@ -125,7 +126,13 @@ public final class Node implements Closeable {
     NettyTransport transport =
         addComponent(NettyTransport.start(createTransportSettings(security)));
     MetadataNode metadata =
-        addComponent(MetadataNode.start(config, disk.getClusterUuid(), transport, executors));
+        addComponent(
+            MetadataNode.start(
+                config,
+                disk.getClusterUuid(),
+                StoredControllers.readIfOnlyController(config, disk.getClusterUuid()),
+                transport,
+                executors));
     metadata.addRollbackListener(error -> FailStop.haltNode("the metadata fetch", error));
     var joined = new CompletableFuture<Boolean>();
     metadata.addListener(

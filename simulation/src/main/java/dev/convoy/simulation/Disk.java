@@ -143,6 +143,7 @@ final class Disk {
     return new DiskContents(
         bootRecord,
         DiskPosition.getDefaultInstance(),
+        false,
         replayCopies(loadsRecords).listCopies(),
         corruptCopyIds.stream()
             .collect(Collectors.toMap(copyId -> copyId, _ -> "checksum mismatch")),

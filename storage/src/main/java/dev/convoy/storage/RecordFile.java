@@ -27,7 +27,7 @@ public record RecordFile(Path path, VersionRange versions) {
     ByteBuffer buffer = ByteBuffer.allocate(1 + content.length + Integer.BYTES);
     buffer.put((byte) versions.maxVersion()).put(content);
     buffer.putInt(computeChecksum(buffer.array(), buffer.position()));
-    Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
+    Path temporary = getTemporaryPath();
     Files.write(temporary, buffer.array(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncDirectory(requireNonNull(path.toAbsolutePath().getParent()));
@@ -50,6 +50,11 @@ public record RecordFile(Path path, VersionRange versions) {
     }
     versions.checkVersion(Byte.toUnsignedInt(bytes[0]));
     return Arrays.copyOfRange(bytes, 1, end);
+  }
+
+  /** Returns the file that {@link #write} creates or truncates, and then renames. */
+  Path getTemporaryPath() {
+    return path.resolveSibling(path.getFileName() + ".tmp");
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

@@ -12,6 +12,7 @@ public final class BootDetector {
   private final int memberCount;
   private int answerCount;
   private int witnessCount;
+  private int copyCount;
 
   public BootDetector(int memberCount) {
     this.memberCount = memberCount;
@@ -27,10 +28,18 @@ public final class BootDetector {
     if (status != null && status.getBootWitnessed()) {
       witnessCount++;
     }
+    if (status != null && status.getHasCopiedFiles()) {
+      copyCount++;
+    }
     return ++answerCount == memberCount || !isBoot();
   }
 
   public synchronized boolean isBoot() {
     return witnessCount <= memberCount / 2;
+  }
+
+  /** Returns whether this is a boot in which copied Raft files can lack a committed entry. */
+  public synchronized boolean isBootFromCopies() {
+    return isBoot() && copyCount > memberCount / 2;
   }
 }

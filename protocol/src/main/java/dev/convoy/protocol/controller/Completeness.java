@@ -189,7 +189,7 @@ public final class Completeness {
    */
   static void acceptLoss(Transaction transaction) {
     Revocations.setMayLackRevocation(transaction, false);
-    LeaderRecords.endWait(transaction);
+    LeaderRecords.waiveWait(transaction);
     if (isTracked(transaction.getCluster())) {
       EpochProofs.acceptLoss(transaction);
       MemberReports.acceptLoss(transaction);

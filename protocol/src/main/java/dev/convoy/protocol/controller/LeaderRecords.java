@@ -61,12 +61,34 @@ public final class LeaderRecords {
         cluster -> cluster.getBootBuilder().setAwaitsLeaderRecord(true).setIsUnconfirmed(mustWait));
   }
 
-  /** On the leader, ends the wait once every grantor that is not excluded has answered. */
+  /**
+   * On the leader, ends the wait once every grantor that is not excluded has answered, and the
+   * effect of {@link #waiveWait} once one has reported.
+   */
   public static void confirmByMembers(Transaction transaction, Predicate<String> hasAnswered) {
     ClusterInfo cluster = transaction.getCluster();
+    if (cluster.getBoot().getKeepsIncarnations()
+        && Members.listGrantors(cluster).stream()
+            .anyMatch(
+                member ->
+                    Members.getMember(cluster, member).getReportedRound()
+                        >= cluster.getLeadership().getBaseRound())) {
+      transaction.updateCluster(updated -> updated.getBootBuilder().clearKeepsIncarnations());
+    }
     if (cluster.getBoot().getIsUnconfirmed()
         && Members.listGrantors(cluster).stream()
             .allMatch(hasAnswered.or(member -> MemberReports.isExcluded(cluster, member)))) {
+      endWait(transaction);
+    }
+  }
+
+  /**
+   * Ends the wait on an operator's word. The leader may then write below a forgotten branch, so its
+   * next boots count as this one for {@link BootOrder}.
+   */
+  static void waiveWait(Transaction transaction) {
+    if (transaction.getCluster().getBoot().getIsUnconfirmed()) {
+      transaction.updateCluster(cluster -> cluster.getBootBuilder().setKeepsIncarnations(true));
       endWait(transaction);
     }
   }

@@ -47,8 +47,13 @@ public final class VoteGuard {
   private boolean hasSeenLog;
   private boolean isDiskTrusted;
 
-  /** The local log's last entry at {@link #trustDisk}. Null once a later entry has committed. */
+  /** The local log's last entry at {@link #trustDisk}. Null once the log has a later change. */
   private @Nullable LogEntryId trustedEntry;
+
+  private boolean isTrustUsed;
+
+  /** The local log's last entry when {@link #recordRefusedVote} was last called. */
+  private @Nullable LogEntryId unelectedEntry;
 
   /** Abstains until {@link #recordLocalLog} has been called and the poll is complete. */
   public VoteGuard(String nodeName) {
@@ -172,13 +177,33 @@ public final class VoteGuard {
   public synchronized void trustDisk(LogEntryId lastEntry) {
     isDiskTrusted = true;
     trustedEntry = lastEntry;
+    isTrustUsed = false;
+    unelectedEntry = null;
   }
 
-  /** A commit after {@link #trustDisk} ends the outage for which the operator accepted a loss. */
-  public synchronized void recordAppliedEntry(LogEntryId appliedEntry) {
-    if (trustedEntry != null && appliedEntry.compareTo(trustedEntry) > 0) {
-      trustedEntry = null;
+  /**
+   * An entry after {@link #trustDisk} shows an election, which uses up the operator's word. Even if
+   * that leader has committed nothing, the other controllers may have since.
+   *
+   * @param lastChange {@code lastEntry}, apart from uncommitted entries that only begin a term
+   */
+  public synchronized void recordLastEntry(LogEntryId lastEntry, LogEntryId lastChange) {
+    if (trustedEntry != null) {
+      isTrustUsed |= lastEntry.compareTo(trustedEntry) > 0;
+      trustedEntry = lastChange.compareTo(trustedEntry) > 0 ? null : trustedEntry;
     }
+  }
+
+  /**
+   * Call it if {@link #mayCountVote} has refused a vote for a log that ends at {@code lastEntry}.
+   */
+  public synchronized void recordRefusedVote(LogEntryId lastEntry) {
+    unelectedEntry = lastEntry;
+  }
+
+  /** Returns whether {@link #trustDisk} was called for a log that ends at {@code lastEntry}. */
+  public synchronized boolean isTrustUnused(LogEntryId lastEntry) {
+    return lastEntry.equals(trustedEntry);
   }
 
   public synchronized boolean isDiskTrusted() {
@@ -199,9 +224,14 @@ public final class VoteGuard {
    * answers. Committed entries may then be lost, which only {@link #trustDisk} accepts.
    *
    * @param identity of the local files; it has a cluster UUID once they have seen a commit
+   * @param isVoterTrusted whether an operator has accepted that the voter's present log is empty,
+   *     which lets a winner that has committed nothing repeat its election
    */
-  public synchronized boolean mayCountVote(RaftIdentity identity, LogEntryId voterEntry) {
-    return !voterEntry.isEmptyLog() || trustedEntry != null || identity.getClusterUuid().isEmpty();
+  public synchronized boolean mayCountVote(
+      RaftIdentity identity, LogEntryId voterEntry, boolean isVoterTrusted) {
+    return !voterEntry.isEmptyLog()
+        || (trustedEntry != null && (!isTrustUsed || isVoterTrusted))
+        || identity.getClusterUuid().isEmpty();
   }
 
   /** Returns whether this candidate's election with that voter rests on {@link #trustDisk}. */
@@ -236,6 +266,16 @@ public final class VoteGuard {
   /** Returns whether the local log holds all that the poll has shown, as a clean stop requires. */
   public synchronized boolean isLogCurrent(long term, LogEntryId lastEntry) {
     return isTermCurrent(term) && lastEntry.compareTo(minLastEntry) >= 0;
+  }
+
+  /** Returns why a log that still ends at {@code lastEntry} has won no election, or null. */
+  public synchronized @Nullable String describeRefusedVote(LogEntryId lastEntry) {
+    return lastEntry.equals(unelectedEntry)
+        ? "the controller does not count votes from empty Raft logs; start every controller, and"
+            + " if no leader is elected, send POST /_cluster/controllers/_trust_local_log?"
+            + "accept_data_loss=true to the one with the highest [last_log_term] and then"
+            + " [last_log_index]"
+        : null;
   }
 
   /** Returns why the poll is incomplete, or null if it is complete. */

@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
  *       of every other copy that {@link #listCurrentCopies} omits.
  *   <li>It deletes what it has set aside for {@link #listShardsWithObsoleteDamage}, and records
  *       {@link LostLog#UNKNOWN} for {@link #listShardsWithUnknownLoss}.
+ *   <li>It marks a file copy as the original.
  *   <li>It writes {@link #getBootRecord}, after which a crash counts as unclean.
  *   <li>It commits {@link BootRecord#createConfirmation}, if there is one.
  *   <li>It calls {@link #restoreCopies}.
@@ -205,7 +206,18 @@ public final class BootValidator {
    * does not, because a crash can precede the write of the boot record.
    */
   private boolean isDiskOutdated() {
-    return !diskIsCurrent && disk.bootRecord().sessionId() < getConfirmedSessionId();
+    return (!diskIsCurrent && disk.bootRecord().sessionId() < getConfirmedSessionId())
+        || mayBeCopyOfRunningNode();
+  }
+
+  /**
+   * The original may have acknowledged more in the same session, unless that ended cleanly. If the
+   * whole cluster was copied, its restore already accounts for those writes.
+   */
+  private boolean mayBeCopyOfRunningNode() {
+    return disk.isFileCopy()
+        && disk.bootRecord().reliableLogEnds().isEmpty()
+        && disk.bootRecord().sessionId() > state.cluster().getBoot().getLastCopiedSessionId();
   }
 
   private long getConfirmedSessionId() {

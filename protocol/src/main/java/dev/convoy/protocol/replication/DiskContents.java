@@ -10,6 +10,7 @@ import java.util.Set;
  * What a node found on its disk at boot.
  *
  * @param position what the disk has recorded of the metadata that its copies depend on
+ * @param isFileCopy whether the files are known to have been copied since the last boot
  * @param copies the result of {@link LogReplay#listCopies}
  * @param unreadableCopies by copy id, why the files could not be opened
  * @param excludedCopyIds copies that are listed although they have been set aside or deleted
@@ -20,6 +21,7 @@ import java.util.Set;
 public record DiskContents(
     BootRecord bootRecord,
     DiskPosition position,
+    boolean isFileCopy,
     List<RecoveredCopy> copies,
     Map<Long, String> unreadableCopies,
     Set<Long> excludedCopyIds,

@@ -176,6 +176,7 @@ class MetadataRollbacksTest {
         new DiskContents(
             BootRecord.NONE,
             position,
+            false,
             List.of(new RecoveredCopy(shardId, COPY_ID, 10, 0)),
             Map.of(),
             Set.of(),

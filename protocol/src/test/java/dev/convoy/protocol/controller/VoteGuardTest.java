@@ -68,31 +68,51 @@ class VoteGuardTest {
     var guard = new VoteGuard("a");
     var lastEntry = new LogEntryId(1, 0);
     RaftIdentity identity = RaftIdentity.newBuilder().setClusterUuid("uuid").build();
-    assertThat(guard.mayCountVote(RaftIdentity.getDefaultInstance(), LogEntryId.NONE)).isTrue();
+    assertThat(guard.mayCountVote(RaftIdentity.getDefaultInstance(), LogEntryId.NONE, false))
+        .isTrue();
     assertThat(guard.requiresRevival(lastEntry, LogEntryId.NONE)).isFalse();
-    assertThat(guard.mayCountVote(identity, lastEntry)).isTrue();
-    assertThat(guard.mayCountVote(identity, LogEntryId.NONE)).isFalse();
+    assertThat(guard.mayCountVote(identity, lastEntry, false)).isTrue();
+    assertThat(guard.mayCountVote(identity, LogEntryId.NONE, false)).isFalse();
 
     guard.trustDisk();
 
-    assertThat(guard.mayCountVote(identity, LogEntryId.NONE)).isTrue();
+    assertThat(guard.mayCountVote(identity, LogEntryId.NONE, false)).isTrue();
     assertThat(guard.requiresRevival(lastEntry, LogEntryId.NONE)).isTrue();
     assertThat(guard.requiresRevival(lastEntry, lastEntry)).isFalse();
   }
 
   @Test
-  void commitAfterTrustDiskEndsTheCountingOfEmptyLogs() {
+  void entryAfterTrustDiskEndsTheCountingOfEmptyLogs() {
     var guard = new VoteGuard("a");
     guard.trustDisk(new LogEntryId(1, 5));
-    guard.recordAppliedEntry(new LogEntryId(1, 5));
-    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE)).isTrue();
+    guard.recordLastEntry(new LogEntryId(1, 5), new LogEntryId(1, 5));
+    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE, false)).isTrue();
 
-    guard.recordAppliedEntry(new LogEntryId(1, 6));
-    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE)).isFalse();
+    guard.recordLastEntry(new LogEntryId(2, 6), new LogEntryId(1, 5));
+    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE, false)).isFalse();
+    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE, true)).isTrue();
+
+    guard.recordLastEntry(new LogEntryId(2, 6), new LogEntryId(2, 6));
+    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE, true)).isFalse();
+    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE, false)).isFalse();
     assertThat(guard.isPollComplete()).isTrue();
 
-    guard.trustDisk(new LogEntryId(1, 6));
-    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE)).isTrue();
+    guard.trustDisk(new LogEntryId(2, 6));
+    assertThat(guard.mayCountVote(IDENTITY, LogEntryId.NONE, false)).isTrue();
+  }
+
+  @Test
+  void refusedVoteAsksForTrustUntilTheCallOrAnElection() {
+    var guard = new VoteGuard("a");
+    var lastEntry = new LogEntryId(2, 6);
+    assertThat(guard.describeRefusedVote(lastEntry)).isNull();
+
+    guard.recordRefusedVote(lastEntry);
+    assertThat(guard.describeRefusedVote(lastEntry)).contains("_trust_local_log");
+    assertThat(guard.describeRefusedVote(new LogEntryId(3, 7))).isNull();
+
+    guard.trustDisk(lastEntry);
+    assertThat(guard.describeRefusedVote(lastEntry)).isNull();
   }
 
   @Test

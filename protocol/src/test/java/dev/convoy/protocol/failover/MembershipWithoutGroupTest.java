@@ -194,6 +194,37 @@ class MembershipWithoutGroupTest {
         .isEqualTo(!confirmer.equals("accept_loss"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void incarnationsOutlastBootsFromAWaivedWaitUntilAMemberReports(boolean endsWait) {
+    var home = new Cluster("home", "east");
+    Cluster east = startFollower("east");
+    runSeconds(5);
+    home.submitRecord(LeaderRecords.createRecord(home.getInfo()));
+    clusters.remove("east");
+    home.boot();
+    if (!endsWait) {
+      home.submitRecord(LeaderRecords.createRecord(home.getInfo()));
+    }
+    home.acceptLoss();
+    long incarnation = home.getInfo().getIncarnation();
+
+    for (int count = 0; count < 2; count++) {
+      home.boot();
+      runSeconds(10);
+    }
+    assertThat(home.getInfo().getBoot().getIncarnationsList().contains(incarnation))
+        .isEqualTo(endsWait);
+
+    clusters.put("east", east);
+    runSeconds(5);
+    home.commit(transaction -> MemberReports.completeReport(transaction, "east"));
+    runSeconds(1);
+    home.boot();
+    assertThat(home.getInfo().getBoot().getIncarnationsList())
+        .containsExactly(home.getInfo().getIncarnation());
+  }
+
   @Test
   void leaderWhoseStoreShowsALaterEpochWaitsForItsFollowersAlsoAfterMarkRestored() {
     var home = new Cluster("home", "east");

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.BootInfo;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DiskPosition;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +36,7 @@ class BootValidatorTest {
         new DiskContents(
             new BootRecord("", "node", 1, Map.of(COPY_ID, shutdownEnd)),
             DiskPosition.getDefaultInstance(),
+            false,
             List.of(copy),
             Map.of(),
             Set.of(),
@@ -41,5 +46,47 @@ class BootValidatorTest {
 
     assertThat(new BootValidator(disk, state, "node", 3, isDiskCurrent).mayVote(copy))
         .isEqualTo(mayVote);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, 0, true",
+    "false, false, 0, false",
+    "true, true, 0, false",
+    "true, false, 1, true",
+    "true, false, 2, false"
+  })
+  void fileCopyHasAnUnknownLossUnlessItsNodeHadStoppedOrTheClusterWasCopiedWithIt(
+      boolean isFileCopy, boolean hadStopped, long lastCopiedSessionId, boolean hasUnknownLoss) {
+    var shardId = new ShardId(1, 0);
+    ClusterState state =
+        ClusterState.EMPTY.apply(
+            MetadataDelta.newBuilder()
+                .setVersion(1)
+                .setCluster(
+                    ClusterInfo.newBuilder()
+                        .setBoot(BootInfo.newBuilder().setLastCopiedSessionId(lastCopiedSessionId)))
+                .addNodes(NodeInfo.newBuilder().setName("node").setSessionId(3))
+                .addIndices(IndexInfo.newBuilder().setUuid(1).setShardCount(1))
+                .addShards(
+                    ShardPlacement.newBuilder()
+                        .setKey(shardId.toKey())
+                        .setTerm(2)
+                        .addVoters("node"))
+                .build());
+    var disk =
+        new DiskContents(
+            new BootRecord("", "node", 2, hadStopped ? Map.of(COPY_ID, 10L) : Map.of()),
+            DiskPosition.getDefaultInstance(),
+            isFileCopy,
+            List.of(new RecoveredCopy(shardId, COPY_ID, 10, 0)),
+            Map.of(),
+            Set.of(),
+            false,
+            List.of(),
+            Set.of());
+
+    assertThat(new BootValidator(disk, state, "node", 3, true).listShardsWithUnknownLoss())
+        .hasSize(hasUnknownLoss ? 1 : 0);
   }
 }

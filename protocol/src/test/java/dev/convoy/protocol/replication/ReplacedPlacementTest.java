@@ -120,6 +120,7 @@ class ReplacedPlacementTest {
                 .setPosition(MetadataPosition.newBuilder().setVersion(diskVersion))
                 .setLastCopyId(7)
                 .build(),
+            false,
             copies,
             Map.of(),
             Set.of(),

@@ -15,14 +15,16 @@ final class BootPoll {
 
   private BootPoll() {}
 
-  /** Completes with {@link BootDetector#isBoot}. */
-  static CompletableFuture<Boolean> detectBoot(LeaderContext context) {
+  /** The verdicts of a {@link BootDetector}. */
+  record Result(boolean isBoot, boolean isFromCopies) {}
+
+  static CompletableFuture<Result> detectBoot(LeaderContext context) {
     if (context.raft().isRevivalPending()) {
       // The processes may have kept running while committed entries were lost.
-      return CompletableFuture.completedFuture(true);
+      return CompletableFuture.completedFuture(new Result(true, false));
     }
     Set<String> members = context.raft().getMembers();
-    var isBoot = new CompletableFuture<Boolean>();
+    var result = new CompletableFuture<Result>();
     var detector = new BootDetector(members.size());
     for (String member : members) {
       var _ =
@@ -37,10 +39,10 @@ final class BootPoll {
               .whenComplete(
                   (status, _) -> {
                     if (detector.recordAnswer(status)) {
-                      isBoot.complete(detector.isBoot());
+                      result.complete(new Result(detector.isBoot(), detector.isBootFromCopies()));
                     }
                   });
     }
-    return isBoot;
+    return result;
   }
 }

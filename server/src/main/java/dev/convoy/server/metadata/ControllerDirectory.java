@@ -63,6 +63,12 @@ final class ControllerDirectory {
     }
   }
 
+  synchronized void addIfAbsent(String name, String address) {
+    if (!addresses.containsKey(name)) {
+      moveIfSilent(name, address);
+    }
+  }
+
   synchronized void recordState(ClusterState state) {
     List<String> names = state.cluster().getControllersList();
     for (String name : names.isEmpty() ? configuredNames : names) {

@@ -143,6 +143,10 @@ final class ControllerNode implements Closeable {
     supervisor.trustDisk();
   }
 
+  void onRegistered() {
+    timer.execute(supervisor::markFilesOriginal);
+  }
+
   void recordCatalogRequest(Peer sender, CatalogRequest request) {
     upgrades.recordRequest(sender.cluster(), request, System.nanoTime());
   }

@@ -7,6 +7,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.Leadership;
@@ -72,11 +73,15 @@ final class FailoverDriver {
   }
 
   /** Call it on the loop, before any task. */
-  void startAgent(Controller controller, boolean isBoot) {
+  void startAgent(Controller controller, BootPoll.Result boot) {
     agent =
         controller.compute(
             System.currentTimeMillis(),
-            transaction -> new FailoverAgent(transaction, isBoot, System.nanoTime()));
+            transaction -> new FailoverAgent(transaction, boot.isBoot(), System.nanoTime()));
+    if (boot.isFromCopies()) {
+      LOGGER.warn("the controllers' Raft files are copies, so this boot counts as a restore");
+      controller.update(System.currentTimeMillis(), Boots::markCopied);
+    }
   }
 
   LeaderAuthority getAuthority() {

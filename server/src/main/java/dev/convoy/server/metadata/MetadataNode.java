@@ -32,6 +32,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -106,11 +107,17 @@ public final class MetadataNode implements MetadataService, Closeable {
    * Starts the node's control plane. With no configured controller, this node is the only one.
    *
    * @param diskClusterUuid the original UUID of the data directory's cluster, or "" if it is empty
+   * @param storedControllers addresses by name of controllers that the configuration may lack
    */
   public static MetadataNode start(
-      NodeConfig config, String diskClusterUuid, Transport transport, NodeExecutors executors)
+      NodeConfig config,
+      String diskClusterUuid,
+      Map<String, String> storedControllers,
+      Transport transport,
+      NodeExecutors executors)
       throws IOException {
     var controllers = new ControllerDirectory(config);
+    storedControllers.forEach(controllers::addIfAbsent);
     var node = new MetadataNode(config, diskClusterUuid, transport, controllers, executors);
     node.registerHandlers();
     node.replica.addListener((state, _) -> node.heartbeats.recordState(state));
@@ -160,6 +167,9 @@ public final class MetadataNode implements MetadataService, Closeable {
     return sendUntilAdmitted(command.build(), this::recordRegistrationRefusal)
         .thenCompose(
             result -> {
+              if (controller != null) {
+                controller.onRegistered();
+              }
               heartbeats.setSessionId(result.getSessionId());
               replica.fetchFrom(result.getVersion());
               return waitForState(result, REGISTRATION_TIMEOUT);

@@ -12,6 +12,7 @@ import dev.convoy.model.proto.RaftStopRecord;
 import dev.convoy.protocol.controller.Boots;
 import dev.convoy.server.config.ConfigException;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.storage.BirthMarker;
 import dev.convoy.storage.DurableFiles;
 import dev.convoy.storage.RecordFile;
 import java.io.Closeable;
@@ -274,7 +275,7 @@ final class RaftDirectory implements Closeable {
     try (Stream<Path> entries = Files.list(root)) {
       for (Path entry :
           entries
-              .filter(entry -> !entry.endsWith("lock"))
+              .filter(entry -> !entry.endsWith("lock") && !entry.endsWith(BirthMarker.FILE_NAME))
               .sorted(Comparator.comparing(Files::isRegularFile))
               .toList()) {
         Files.move(entry, target.resolve(root.relativize(entry)));

@@ -297,11 +297,6 @@ final class RaftMember implements Closeable {
     return new LogEntryId(entry.getTerm(), entry.getIndex());
   }
 
-  LogEntryId getLastAppliedEntry() {
-    TermIndex entry = stateMachine.getLastAppliedTermIndex();
-    return new LogEntryId(entry.getTerm(), entry.getIndex());
-  }
-
   /**
    * Returns {@code lastEntry}, or the entry before the uncommitted configuration entries with which
    * the log's last terms begin. Ratis appends one before a revival is stored, so its term does not

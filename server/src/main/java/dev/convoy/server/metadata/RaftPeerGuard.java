@@ -68,14 +68,32 @@ final class RaftPeerGuard {
     synchronized (this) {
       Relation relation = findRelation(peer, lastEntry);
       if (relation == Relation.LOCAL_OUTDATED) {
-        directory.writeRevival(peer.getRevival());
-        voteGuard.discardPeerLogs(
-            new LogEntryId(peer.getRevival().getBaseTerm(), peer.getRevival().getBaseIndex()));
+        joinRevival(peer.getRevival());
         return Relation.SAME;
       }
       isAbandoned |= isLeader && relation == Relation.LOCAL_ABANDONED;
       return relation;
     }
+  }
+
+  /**
+   * As {@link #admitPeer}, for a candidate in {@code term}. An empty log holds nothing of the
+   * revival that it has joined, and leaves it for a later candidate that an operator has trusted.
+   * It stays for any other, because a leader's first entries may be on their way.
+   */
+  synchronized Relation admitCandidate(@Nullable RaftIdentity peer, long term, LogEntryId lastEntry)
+      throws IOException {
+    RaftRevival joined = getIdentity().getRevival();
+    if (peer != null && lastEntry.index() < 0) {
+      boolean isTrusted = peer.getReliesOnTrust() && term > joined.getTerm();
+      if (isTrusted && findRelation(peer, lastEntry) == Relation.PEER_OUTDATED) {
+        joinRevival(peer.getRevival());
+      } else if (!peer.getReliesOnTrust()
+          && RaftIdentities.haveDiverged(joined, peer.getRevival())) {
+        return Relation.LOCAL_ABANDONED;
+      }
+    }
+    return admitPeer(peer, false, lastEntry);
   }
 
   /** See {@link RaftIdentities#isSuperseded}. */
@@ -143,6 +161,11 @@ final class RaftPeerGuard {
       }
       lastFollowedTerm = Math.max(lastFollowedTerm, term);
     }
+  }
+
+  private void joinRevival(RaftRevival revival) throws IOException {
+    directory.writeRevival(revival);
+    voteGuard.discardPeerLogs(new LogEntryId(revival.getBaseTerm(), revival.getBaseIndex()));
   }
 
   private void discardProposedRevival() throws IOException {

@@ -150,15 +150,19 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     LogEntryId lastEntry = getCandidateEntry(request);
     var voterEntry =
         new LogEntryId(reply.getLastEntry().getTerm(), reply.getLastEntry().getIndex());
-    voteGuard.recordAppliedEntry(getMember().getLastAppliedEntry());
+    boolean isVoterTrusted = voter != null && voter.getReliesOnTrust();
+    if (voteGuard.isDiskTrusted()) {
+      voteGuard.recordLastEntry(lastEntry, getMember().findRevivalBase(lastEntry));
+    }
     // Ratis's own check needs the commit index, which a restart without a snapshot resets.
-    if (!voteGuard.mayCountVote(peerGuard.getIdentity(), voterEntry)) {
+    if (reply.getServerReply().getSuccess()
+        && !voteGuard.mayCountVote(peerGuard.getIdentity(), voterEntry, isVoterTrusted)) {
+      voteGuard.recordRefusedVote(lastEntry);
       reply.getServerReplyBuilder().setSuccess(false);
     }
     if (!request.getPreVote()
         && reply.getServerReply().getSuccess()
-        && (voteGuard.requiresRevival(lastEntry, voterEntry)
-            || (voter != null && voter.getReliesOnTrust()))) {
+        && (voteGuard.requiresRevival(lastEntry, voterEntry) || isVoterTrusted)) {
       LogEntryId baseEntry = getMember().findRevivalBase(lastEntry);
       peerGuard.recordTrustedVote(
           request.getCandidateTerm(), voterEntry.compareTo(baseEntry) > 0 ? voterEntry : baseEntry);
@@ -254,7 +258,11 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
           switch (kind) {
             case REQUEST_VOTE -> {
               RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(input);
-              checkPeer(request);
+              checkRelation(
+                  peerGuard.admitCandidate(
+                      findIdentity(request),
+                      request.getCandidateTerm(),
+                      getMember().getLastEntry()));
               checkCandidate(request);
               yield target.requestVote(request);
             }
@@ -334,7 +342,10 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     // The sender may be a deposed leader, whose revival has diverged or has reached no majority.
     boolean isCurrentLeader =
         peer != null && peer.getLeadsMajority() && getMember().getLeaderName().isEmpty();
-    Relation relation = peerGuard.admitPeer(peer, isCurrentLeader, getMember().getLastEntry());
+    checkRelation(peerGuard.admitPeer(peer, isCurrentLeader, getMember().getLastEntry()));
+  }
+
+  private static void checkRelation(Relation relation) throws RpcFailure {
     if (relation != Relation.SAME) {
       throw new RpcFailure("the receiver's Raft log belongs to another history: " + relation);
     }
@@ -404,7 +415,13 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     output.write(kind);
     request.writeTo(output);
     writeTrailer(
-        peerGuard.getIdentity().toBuilder().setLeadsMajority(leadsMajority()).build(), output);
+        peerGuard.getIdentity().toBuilder()
+            .setLeadsMajority(leadsMajority())
+            .setReliesOnTrust(
+                request instanceof RequestVoteRequestProto vote
+                    && voteGuard.isTrustUnused(getCandidateEntry(vote)))
+            .build(),
+        output);
     try {
       return transport.request(address, Action.RAFT, output.toByteArray(), TIMEOUT).get();
     } catch (ExecutionException failure) {

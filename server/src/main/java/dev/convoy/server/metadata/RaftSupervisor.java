@@ -17,6 +17,7 @@ import dev.convoy.server.config.ConfigException;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.metadata.RaftDirectory.RaftGroupInfo;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.storage.BirthMarker;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -61,6 +62,8 @@ final class RaftSupervisor implements Closeable {
   private final StateHistory history;
   private final Runnable leaderReadyListener;
   private final RaftDirectory directory;
+  private final BirthMarker birthMarker;
+  private volatile boolean hasCopiedFiles;
   private volatile Boot boot;
   private volatile @Nullable RaftMember member;
   private volatile @Nullable String startFailure;
@@ -84,7 +87,9 @@ final class RaftSupervisor implements Closeable {
     this.leaderReadyListener = leaderReadyListener;
     directory = new RaftDirectory(config, diskClusterUuid, controllers.getConfiguredNames());
     boot = new Boot(nodeName, directory);
+    birthMarker = new BirthMarker(directory.getRoot());
     try {
+      hasCopiedFiles = birthMarker.isCopy();
       startIfWritable();
     } catch (IOException failure) {
       directory.close();
@@ -116,10 +121,14 @@ final class RaftSupervisor implements Closeable {
       return Objects.requireNonNullElse(
           startFailure, "the controller waits for the other controllers to name their Raft group");
     }
-    return current.getMembers().contains(nodeName)
-        ? current.getVoteGuard().describeAbstention()
-        : "the node is configured as a controller, but is not among the Raft members "
-            + current.getMembers();
+    if (!current.getMembers().contains(nodeName)) {
+      return "the node is configured as a controller, but is not among the Raft members "
+          + current.getMembers();
+    }
+    VoteGuard guard = current.getVoteGuard();
+    return guard.isPollComplete()
+        ? guard.describeRefusedVote(current.getLastEntry())
+        : guard.describeAbstention();
   }
 
   /** Returns a problem if this only member is also a member of another cluster, or null. */
@@ -145,6 +154,7 @@ final class RaftSupervisor implements Closeable {
     LogEntryId lastEntry = current == null ? LogEntryId.NONE : current.getLastEntry();
     ControllerStatus.Builder status =
         ControllerStatus.newBuilder()
+            .setHasCopiedFiles(hasCopiedFiles)
             .setLastLogTerm(lastEntry.term())
             .setLastLogIndex(lastEntry.index());
     RaftMemberStatus.Builder description =
@@ -168,6 +178,16 @@ final class RaftSupervisor implements Closeable {
     LOGGER.warn("an operator has declared this controller's Raft log current");
     RaftMember current = findMember();
     boot.voteGuard.trustDisk(current == null ? LogEntryId.NONE : current.getLastEntry());
+  }
+
+  /** Call it once a leader has registered this node, and so has committed its boot. May block. */
+  void markFilesOriginal() {
+    hasCopiedFiles = false;
+    try {
+      birthMarker.markOriginal();
+    } catch (IOException failure) {
+      LOGGER.warn("cannot write the birth marker in {}", directory.getRoot(), failure);
+    }
   }
 
   /** Polls the other controllers, and starts the member if it does not run. May block on disk. */
@@ -281,7 +301,7 @@ final class RaftSupervisor implements Closeable {
       if (!silentPeers.isEmpty() && !boot.voteGuard.isDiskTrusted()) {
         boot.isAwaitingPeers = true;
         startFailure =
-            "the Raft files name no other member; the controller waits until the configured controllers %s have answered"
+            "the Raft files name no other member; the controller waits until the controllers %s have answered, or for POST /_cluster/controllers/_trust_local_log?accept_data_loss=true"
                 .formatted(silentPeers);
         return;
       }

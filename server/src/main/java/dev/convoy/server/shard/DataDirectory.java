@@ -5,6 +5,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.protocol.replication.BootRecord;
+import dev.convoy.storage.BirthMarker;
 import dev.convoy.storage.DurableFiles;
 import dev.convoy.storage.FullDisk;
 import java.io.Closeable;
@@ -119,6 +120,10 @@ final class DataDirectory implements Closeable {
         obsoleteFiles.deleteRecursively(getRebuildDirectory(shardId));
       }
     }
+  }
+
+  BirthMarker getBirthMarker() {
+    return new BirthMarker(root);
   }
 
   OrphanDirectory getOrphanDirectory() {

@@ -378,6 +378,7 @@ public final class DataNode implements ShardService, Closeable {
       hasOrphans = context.directory.getOrphanDirectory().hasFiles();
       WriteAheadLog startedLog = log != null ? log : disk.startLog(validator, new LogListener());
       log = startedLog;
+      context.directory.getBirthMarker().markOriginal();
       context.directory.writeBootRecord(validator.getBootRecord(), state.cluster());
       DiskPosition position = PositionRecorder.createBootPosition(state, registration.sessionId());
       context.directory.writePosition(position);

@@ -53,6 +53,7 @@ final class DiskRecovery implements Closeable {
   private final Set<Long> excludedCopyIds;
   private final DiskIdentity identity;
   private final BootRecord bootRecord;
+  private final boolean isFileCopy;
 
   /** The copies whose records {@link #contents} holds. */
   private final Set<Long> loadedCopyIds = new HashSet<>();
@@ -75,6 +76,7 @@ final class DiskRecovery implements Closeable {
     this.damage = directory.getDamageDirectory();
     identity = directory.readIdentity(context.nodeName);
     bootRecord = identity.bootRecord();
+    isFileCopy = directory.getBirthMarker().isCopy();
     lostLogs = damage.readLostLogs();
     excludedCopyIds = damage.listCopyIds();
     for (DataDirectory.CopyLocation location :
@@ -313,6 +315,7 @@ final class DiskRecovery implements Closeable {
     return new DiskContents(
         bootRecord,
         identity.position(),
+        isFileCopy,
         replay.listCopies(),
         unreadableCopies,
         excludedCopyIds,

@@ -1,5 +1,6 @@
 package dev.convoy.server.store;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.store.MaintenancePlanner;
 import dev.convoy.protocol.store.StoreOwnership;
@@ -180,11 +181,17 @@ public final class StoreModule implements Closeable {
 
   private void pollClaims(OwnedStore store) {
     var planner = new MaintenancePlanner(nodeName);
+    var storedControllers = new StoredControllers(store);
     try {
       while (true) {
         Thread.sleep(StoreOwnership.POLL_INTERVAL);
         try {
-          store.pollClaim(planner.isSweeper(metadata.getState()));
+          ClusterState state = metadata.getState();
+          boolean isSweeper = planner.isSweeper(state);
+          store.pollClaim(isSweeper);
+          if (isSweeper && store.isOwned()) {
+            storedControllers.updateAddresses(state);
+          }
         } catch (IOException | RuntimeException failure) {
           // Health reports a failing store or controller.
           LOGGER.debug("could not poll the claim in the object store", failure);

@@ -13,6 +13,7 @@ import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.runtime.TestRuntime;
+import dev.convoy.storage.BirthMarker;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TrafficCounters;
@@ -124,7 +125,11 @@ final class InProcessCluster implements Closeable {
     nodes.put(
         index,
         MetadataNode.start(
-            config, "", transportDecorator.apply(transport), TestRuntime.createExecutors()));
+            config,
+            "",
+            Map.of(),
+            transportDecorator.apply(transport),
+            TestRuntime.createExecutors()));
     return getNode(index);
   }
 
@@ -139,11 +144,11 @@ final class InProcessCluster implements Closeable {
     nodes.remove(index).close();
   }
 
-  /** Copies the data directory of a stopped node to {@code target}. */
+  /** Copies a stopped node's data directory without the marker that would reveal the copy. */
   void copyDisk(int index, Path target) throws IOException {
     Path source = getDataDirectory(index);
     try (Stream<Path> files = Files.walk(source)) {
-      for (Path file : files.toList()) {
+      for (Path file : files.filter(path -> !path.endsWith(BirthMarker.FILE_NAME)).toList()) {
         Files.copy(file, target.resolve(source.relativize(file)));
       }
     }

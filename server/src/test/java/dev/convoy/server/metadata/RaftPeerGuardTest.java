@@ -38,6 +38,42 @@ class RaftPeerGuardTest {
     assertThat(voteGuard.maySupport(baseEntry, 4, false)).isTrue();
   }
 
+  /** The local revival is of term 3. A candidate with {@code hasRevival} has a diverged one. */
+  @ParameterizedTest
+  @CsvSource({
+    "-1, 4, true, false, SAME",
+    "-1, 4, true, true, SAME",
+    "-1, 3, true, false, PEER_OUTDATED",
+    "-1, 4, false, false, PEER_OUTDATED",
+    "-1, 4, false, true, LOCAL_ABANDONED",
+    "41, 4, true, false, PEER_OUTDATED"
+  })
+  void onlyAnEmptyLogLeavesItsRevivalAndOnlyForATrustedCandidate(
+      long lastIndex,
+      long term,
+      boolean isTrusted,
+      boolean hasRevival,
+      RaftIdentities.Relation expected,
+      @TempDir Path root)
+      throws IOException {
+    NodeConfig config = ConfigParser.parse("{cluster_name: home, node_name: a, data_dir: a}", root);
+    RaftRevival none = RaftRevival.getDefaultInstance();
+    var baseEntry = new LogEntryId(2, 40);
+    RaftIdentity candidate =
+        RaftIdentity.newBuilder()
+            .setReliesOnTrust(isTrusted)
+            .setRevival(hasRevival ? RaftIdentities.createRevival(none, 2, 3, baseEntry) : none)
+            .build();
+
+    try (var directory = new RaftDirectory(config, "", Set.of("a", "b", "c"))) {
+      directory.writeRevival(RaftIdentities.createRevival(none, 1, 3, baseEntry));
+      var guard = new RaftPeerGuard(directory, new VoteGuard("a"));
+
+      assertThat(guard.admitCandidate(candidate, term, new LogEntryId(0, lastIndex)))
+          .isEqualTo(expected);
+    }
+  }
+
   /** The log ends in term 3 after the restart, and another controller led {@code otherTerm}. */
   @ParameterizedTest
   @CsvSource({"2, true", "3, false"})

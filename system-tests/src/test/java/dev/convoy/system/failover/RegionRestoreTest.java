@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -185,8 +184,7 @@ class RegionRestoreTest {
   /** Leaves the node stopped. */
   private void restoreNode(String node) throws IOException {
     control.kill(node);
-    IOUtils.rm(cluster.getDataDirectory(node));
-    Files.move(getBackupDirectory(node), cluster.getDataDirectory(node));
+    DiskFaults.restoreSnapshot(getBackupDirectory(node), cluster.getDataDirectory(node));
   }
 
   private Path getBackupDirectory(String node) {

@@ -2,6 +2,7 @@ package dev.convoy.system.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.storage.BirthMarker;
 import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,6 +37,40 @@ public final class DiskFaults {
         Files.copy(path, destination.resolve(source.relativize(path)));
       }
     }
+  }
+
+  /**
+   * Imitates the restore of a volume snapshot, and deletes {@code snapshot}. It overwrites files in
+   * place, so a node cannot detect a copy by their birth times.
+   */
+  public static void restoreSnapshot(Path snapshot, Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList().reversed()) {
+        // Overwriting a file with hard links would also change its other paths.
+        if (Files.notExists(snapshot.resolve(directory.relativize(path)))
+            || (Files.isRegularFile(path) && (int) Files.getAttribute(path, "unix:nlink") > 1)) {
+          Files.delete(path);
+        }
+      }
+    }
+    try (Stream<Path> paths = Files.walk(snapshot)) {
+      for (Path source : paths.toList()) {
+        Path target = directory.resolve(snapshot.relativize(source));
+        if (source.endsWith(BirthMarker.FILE_NAME)
+            && (Files.notExists(target) || Files.mismatch(source, target) >= 0)) {
+          // The snapshot's birth time cannot be recreated on another disk. A disk without the
+          // marker passes for an original too.
+          Files.deleteIfExists(target);
+        } else if (Files.isDirectory(source)) {
+          Files.createDirectories(target);
+        } else {
+          try (var output = Files.newOutputStream(target)) {
+            Files.copy(source, output);
+          }
+        }
+      }
+    }
+    IOUtils.rm(snapshot);
   }
 
   static List<Path> listFiles(Path directory) throws IOException {

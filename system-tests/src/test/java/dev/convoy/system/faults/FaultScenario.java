@@ -11,7 +11,6 @@ import dev.convoy.system.fixture.ShardCopy;
 import dev.convoy.system.fixture.TestCluster;
 import dev.convoy.system.load.RecordedLoad;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,8 +85,7 @@ abstract class FaultScenario {
 
   void restoreDisk(String node, Path snapshot) throws IOException {
     control.kill(node);
-    IOUtils.rm(cluster.getDataDirectory(node));
-    Files.move(snapshot, cluster.getDataDirectory(node));
+    DiskFaults.restoreSnapshot(snapshot, cluster.getDataDirectory(node));
     control.start(node);
   }
 

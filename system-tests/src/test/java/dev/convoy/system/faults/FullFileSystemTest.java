@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.cli.client.RestClient;
+import dev.convoy.storage.BirthMarker;
 import dev.convoy.system.load.RecordedLoad.Activity;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,10 @@ class FullFileSystemTest extends FaultScenario {
           Files.createDirectory(directory).toString());
       mountPoints.add(directory);
       DiskFaults.runCommand("cp", "-a", original + "/.", directory.toString());
+      // The copy is current, so it must not count as a restore.
+      IOUtils.deleteFilesIfExist(
+          directory.resolve(BirthMarker.FILE_NAME),
+          directory.resolve("raft").resolve(BirthMarker.FILE_NAME));
     }
     control.start("home");
     cluster.waitUntilGreen("home");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.cli.local.LocalCluster;
 import dev.convoy.system.fixture.TestCluster;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
@@ -38,8 +37,7 @@ class LostMetadataTest {
             assertThat(cluster.getStoreDirectory("home"))
                 .isDirectoryRecursivelyContaining(filePattern));
     control.stop(NODE);
-    IOUtils.rm(disk.resolve("raft"));
-    Files.move(oldRaftFiles, disk.resolve("raft"));
+    DiskFaults.restoreSnapshot(oldRaftFiles, disk.resolve("raft"));
 
     for (int count = 0; count < 2; count++) {
       control.kill(NODE);
