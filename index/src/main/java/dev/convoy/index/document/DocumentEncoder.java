@@ -97,7 +97,8 @@ final class DocumentEncoder {
         encodeValue(document, column, start, offset, bits, literals);
       }
     }
-    if (isNewLayout) {
+    // Only the structure parser finds [_doc_count], so a merged layout with it must not match.
+    if (isNewLayout && !document.hasDocCount) {
       matcher.acceptLayout(layoutHash);
     }
   }

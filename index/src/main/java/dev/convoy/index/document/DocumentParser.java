@@ -51,6 +51,7 @@ final class DocumentParser {
           counter);
     }
     document.indexedBytes = counter.byteCount;
+    document.misreadDateError = converter.getMisreadDateError();
     return document;
   }
 

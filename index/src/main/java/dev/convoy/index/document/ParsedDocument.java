@@ -1,6 +1,7 @@
 package dev.convoy.index.document;
 
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ConvoyException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +22,12 @@ public final class ParsedDocument {
   final int sourceStart;
   final int sourceEnd;
   long indexedBytes;
+
+  /** Whether the source has the top-level key {@code _doc_count}. */
+  boolean hasDocCount;
+
+  /** Why a date would be indexed at another instant than it names, or null. */
+  @Nullable ConvoyException misreadDateError;
 
   private final Mapping mapping;
   private Binding[] bindings = new Binding[INITIAL_CAPACITY];
@@ -43,6 +50,20 @@ public final class ParsedDocument {
   /** Returns the size of the values, each counted once per field and multi-field. */
   public long getIndexedBytes() {
     return indexedBytes;
+  }
+
+  /**
+   * Throws a 400 if the document would be misread. Only clients' writes get this check: a merge
+   * takes what an earlier release has acknowledged, and the log keeps its meaning.
+   */
+  public void checkAdmission() {
+    if (hasDocCount) {
+      throw Mapping.createParsingError(
+          "[_doc_count] is not supported; store the count in a field of another name and use a [sum] aggregation");
+    }
+    if (misreadDateError != null) {
+      throw misreadDateError;
+    }
   }
 
   public byte[] copySource() {

@@ -86,6 +86,7 @@ final class StructureParser {
   private void parseObject(ObjectField object) {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
+      document.hasDocCount |= object.name().isEmpty() && name.equals("_doc_count");
       parseProperty(object, Mapping.splitPath(name));
     }
   }

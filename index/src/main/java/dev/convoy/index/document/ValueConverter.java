@@ -10,8 +10,10 @@ import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
@@ -33,6 +35,7 @@ public final class ValueConverter {
   private double longitude;
   private boolean hasFirstCoordinate;
   private boolean requiresTimestamp;
+  private @Nullable ConvoyException misreadDateError;
 
   /**
    * Only a {@code validating} converter throws on a malformed value. In a logged document such a
@@ -55,8 +58,14 @@ public final class ValueConverter {
   /** If {@code inStream}, {@code ignore_malformed} does not apply to {@code @timestamp}. */
   void startDocument(boolean inStream) {
     requiresTimestamp = inStream;
+    misreadDateError = null;
     unescaper.releaseLargeBuffer();
     hasFirstCoordinate = false;
+  }
+
+  /** See {@link ParsedDocument#misreadDateError}. Only a validating converter finds one. */
+  @Nullable ConvoyException getMisreadDateError() {
+    return misreadDateError;
   }
 
   /** Passes a syntactically valid value, without its quotes, to each target of the binding. */
@@ -200,6 +209,9 @@ public final class ValueConverter {
           throw new MalformedValueException(
               "the zone name is ambiguous; a timestamp in a data stream needs an offset instead");
         }
+        if (validating && field.dateFormat().hasZoneName()) {
+          recordIfMisread(field, new String(text, start, end - start, UTF_8), millis);
+        }
         return millis;
       }
       if (type == FieldType.BOOLEAN) {
@@ -221,6 +233,19 @@ public final class ValueConverter {
       throw new MalformedValueException("value is not a number");
     } catch (IllegalArgumentException | ConvoyException e) {
       throw new MalformedValueException(e.getMessage());
+    }
+  }
+
+  private void recordIfMisread(MappedField field, String text, long millis) {
+    if (!field
+        .dateFormat()
+        .tryParseMillis(text, ZoneOffset.UTC, false)
+        .equals(OptionalLong.of(millis))) {
+      misreadDateError =
+          createError(
+              field,
+              "the zone name in [%.100s] is not that of its region at that time, or the time is repeated; send an offset instead"
+                  .formatted(text));
     }
   }
 
@@ -249,7 +274,7 @@ public final class ValueConverter {
     }
     String string = new String(text, start, end - start, UTF_8);
     if (checksZoneName) {
-      return field.dateFormat().parseMillis(string);
+      return field.dateFormat().parseLoggedMillis(string);
     }
     return revisedRules
         ? field.dateFormat().parseUncheckedMillis(string)

@@ -94,7 +94,13 @@ public final class DateFormat {
 
   /** Like {@link #parseMillis(String)}, but uses a zone name only to select a region. */
   public long parseUncheckedMillis(String text) {
-    return tryAlternatives(alternatives, text, ZoneOffset.UTC, false, false)
+    return tryAlternatives(alternatives, text, ZoneOffset.UTC, false, ZoneNameRule.REGION)
+        .orElseThrow(() -> createParseError(text));
+  }
+
+  /** Like {@link #parseMillis(String)}, for a logged value. See {@link ZoneNameRule#LOGGED}. */
+  public long parseLoggedMillis(String text) {
+    return tryAlternatives(alternatives, text, ZoneOffset.UTC, false, ZoneNameRule.LOGGED)
         .orElseThrow(() -> createParseError(text));
   }
 
@@ -105,7 +111,7 @@ public final class DateFormat {
       syntaxes = compileAlternatives(splitPattern(pattern), DateSyntaxCompiler::compileInitial);
       initialAlternatives = syntaxes;
     }
-    return tryAlternatives(syntaxes, text, ZoneOffset.UTC, false, false)
+    return tryAlternatives(syntaxes, text, ZoneOffset.UTC, false, ZoneNameRule.REGION)
         .orElseThrow(() -> createParseError(text));
   }
 
@@ -131,7 +137,7 @@ public final class DateFormat {
 
   /** Like {@link #parseMillis(String, ZoneId, boolean)}, but returns nothing for invalid text. */
   public OptionalLong tryParseMillis(String text, ZoneId zone, boolean roundUp) {
-    return tryAlternatives(alternatives, text, zone, roundUp, true);
+    return tryAlternatives(alternatives, text, zone, roundUp, ZoneNameRule.EXACT);
   }
 
   /** Returns the alternatives of {@code pattern}. */
@@ -165,15 +171,11 @@ public final class DateFormat {
   }
 
   private static OptionalLong tryAlternatives(
-      List<DateSyntax> syntaxes,
-      String text,
-      ZoneId zone,
-      boolean roundUp,
-      boolean checksZoneName) {
+      List<DateSyntax> syntaxes, String text, ZoneId zone, boolean roundUp, ZoneNameRule rule) {
     for (DateSyntax syntax : syntaxes) {
       OptionalLong millis = syntax.tryParseMillis(text, zone, roundUp);
-      if (millis.isPresent() && checksZoneName) {
-        millis = syntax.applyZoneName(text, millis.getAsLong());
+      if (millis.isPresent() && rule != ZoneNameRule.REGION) {
+        millis = syntax.applyZoneName(text, millis.getAsLong(), rule);
       }
       if (millis.isPresent()) {
         return millis;

@@ -21,7 +21,7 @@ interface DateSyntax {
    * Returns {@code epochMillis}, the parsed value of {@code text}, at the offset that the zone name
    * in {@code text} means, or nothing if the name does not fit.
    */
-  default OptionalLong applyZoneName(String text, long epochMillis) {
+  default OptionalLong applyZoneName(String text, long epochMillis, ZoneNameRule rule) {
     return OptionalLong.of(epochMillis);
   }
 }

@@ -30,8 +30,8 @@ record LargeStackSyntax(DateSyntax syntax, int sectionDepth) implements DateSynt
   }
 
   @Override
-  public OptionalLong applyZoneName(String text, long epochMillis) {
-    return runOnLargeStack(() -> syntax.applyZoneName(text, epochMillis));
+  public OptionalLong applyZoneName(String text, long epochMillis, ZoneNameRule rule) {
+    return runOnLargeStack(() -> syntax.applyZoneName(text, epochMillis, rule));
   }
 
   private <T> T runOnLargeStack(Supplier<T> call) {

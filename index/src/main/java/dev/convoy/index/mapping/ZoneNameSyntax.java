@@ -12,6 +12,7 @@ import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.TimeZone;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,7 @@ record ZoneNameSyntax(CalendarSyntax syntax) implements DateSyntax {
       Stream.of("z", "zzzz", "VV", "v", "vvvv")
           .map(pattern -> DateTimeFormatter.ofPattern(pattern, Locale.ENGLISH))
           .toList();
+  private static final List<DateTimeFormatter> SEASON_PRINTERS = NAME_PRINTERS.subList(0, 2);
 
   @Override
   public OptionalLong tryParseMillis(String text, ZoneId zone, boolean roundUp) {
@@ -40,7 +42,7 @@ record ZoneNameSyntax(CalendarSyntax syntax) implements DateSyntax {
   }
 
   @Override
-  public OptionalLong applyZoneName(String text, long epochMillis) {
+  public OptionalLong applyZoneName(String text, long epochMillis, ZoneNameRule rule) {
     TemporalAccessor parsed = syntax.parser().parse(text);
     ZoneId zone = parsed.query(TemporalQueries.zoneId());
     if (zone == null
@@ -49,17 +51,36 @@ record ZoneNameSyntax(CalendarSyntax syntax) implements DateSyntax {
       return OptionalLong.of(epochMillis);
     }
     ZonedDateTime result = Instant.ofEpochMilli(epochMillis).atZone(zone);
-    if (containsName(text, result) || isValidInRootLocale(text)) {
+    ZonedDateTime later = result.withLaterOffsetAtOverlap();
+    // A pattern for generic names prints CET all year.
+    if (rule == ZoneNameRule.EXACT
+        && namesSeason(text, zone)
+        && !text.equals(syntax.formatMillis(epochMillis, zone))) {
+      return Stream.of(result, later)
+          .filter(time -> containsName(text, time, SEASON_PRINTERS))
+          .mapToLong(time -> time.toInstant().toEpochMilli())
+          .findFirst();
+    }
+    if (containsName(text, result, NAME_PRINTERS) || isValidInRootLocale(text)) {
       return OptionalLong.of(epochMillis);
     }
-    ZonedDateTime later = result.withLaterOffsetAtOverlap();
-    return containsName(text, later)
+    return containsName(text, later, NAME_PRINTERS)
         ? OptionalLong.of(later.toInstant().toEpochMilli())
         : OptionalLong.empty();
   }
 
-  private static boolean containsName(String text, ZonedDateTime time) {
-    return NAME_PRINTERS.stream().anyMatch(printer -> text.contains(printer.format(time)));
+  /** Returns whether {@code text} has the zone's name for standard time or for daylight time. */
+  private static boolean namesSeason(String text, ZoneId zone) {
+    TimeZone names = TimeZone.getTimeZone(zone);
+    return Stream.of(false, true)
+        .anyMatch(
+            isDaylight ->
+                text.contains(names.getDisplayName(isDaylight, TimeZone.SHORT, Locale.ENGLISH)));
+  }
+
+  private static boolean containsName(
+      String text, ZonedDateTime time, List<DateTimeFormatter> printers) {
+    return printers.stream().anyMatch(printer -> text.contains(printer.format(time)));
   }
 
   /** OpenSearch reads the names of the root locale, such as {@code CET}, as regions all year. */

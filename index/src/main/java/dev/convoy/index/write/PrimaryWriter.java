@@ -272,6 +272,7 @@ public final class PrimaryWriter implements ShardWriter {
       case CREATE, INDEX -> {
         checkNoByteOrderMark(item);
         var document = plan.parseSource(item.buffer(), item.sourceOffset(), item.sourceLength());
+        document.checkAdmission();
         checkTimestampUnchanged(current, document, index);
         yield plan.addOperation(
             Kind.INDEX, id, current, document, 1, current == null ? null : createEventSection());
@@ -304,6 +305,7 @@ public final class PrimaryWriter implements ShardWriter {
     }
     if (source != null) {
       ParsedDocument document = plan.parseSource(source, 0, source.length);
+      document.checkAdmission();
       checkTimestampUnchanged(current, document, index);
       plan.updatedSourceBytes += source.length;
       return plan.addOperation(Kind.INDEX, item.id(), current, document, 1, section);

@@ -107,6 +107,18 @@ public final class InMemoryShard implements DocumentLookup {
     };
   }
 
+  /** Stores a document as a merge does, without the checks of a client's write. */
+  long mergeDocument(String id, byte[] source) {
+    RecordBatch record =
+        prepareWithMappingUpdates(
+                () ->
+                    writer.prepareMerge(
+                        merge -> merge.putDocument(id, ByteString.copyFrom(source)), index))
+            .record();
+    apply(record);
+    return record.firstSeqNo();
+  }
+
   public void apply(RecordBatch batch) {
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
 

@@ -18,22 +18,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class ZoneNameTest {
   private static final DateFormat FORMAT = DateFormat.of("yyyy-MM-dd HH:mm [XXX ]z");
+  private static final byte[] UNFIT_NAME = toJson("{'at':'2024-07-15 10:00 BST'}").getBytes(UTF_8);
 
   @ParameterizedTest
-  @ValueSource(strings = {"BST", "IST", "MST", "AEDT"})
+  @ValueSource(strings = {"BST", "IST", "MST", "AEDT", "EST", "CET", "EET", "WET"})
   void rejectsANameThatItsZoneDoesNotHaveAtThatTime(String name) {
     assertThat(FORMAT.canParse("2024-07-15 10:00 " + name)).isFalse();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Z", "UTC", "EST", "CET", "PT", "Europe/London", "+01:00 BST"})
-  void acceptsOffsetsGenericNamesAndTheNamesOfOpenSearch(String name) {
+  @ValueSource(strings = {"Z", "UTC", "EDT", "CEST", "ET", "PT", "Europe/London", "+01:00 BST"})
+  void acceptsOffsetsRegionsAndNamesThatFit(String name) {
     assertThat(FORMAT.canParse("2024-07-15 10:00 " + name)).isTrue();
   }
 
-  /** OpenSearch reads {@code EST} as a region, and so as the first occurrence. */
   @ParameterizedTest
-  @CsvSource({"PDT,08:30", "PST,09:30", "PT,08:30", "EST,05:30"})
+  @CsvSource({"PDT,08:30", "PST,09:30", "PT,08:30", "EDT,05:30", "EST,06:30"})
   void nameSelectsTheOccurrenceOfARepeatedHour(String name, String expectedTime) {
     assertThat(Instant.ofEpochMilli(FORMAT.parseMillis("2024-11-03 01:30 " + name)))
         .isEqualTo("2024-11-03T" + expectedTime + ":00Z");
@@ -50,7 +50,7 @@ final class ZoneNameTest {
   void repeatedHourLoggedBeforeTheLevelKeepsItsInstant() {
     byte[] source = toJson("{'at':'2024-11-03 01:30 PST'}").getBytes(UTF_8);
     InMemoryShard shard = openShard(false);
-    long earlierSeqNo = shard.appendDocument(source);
+    long earlierSeqNo = shard.mergeDocument("a", source);
     shard.writer.setFeatureLevel(FeatureLevel.SAFETY_RULES);
     long laterSeqNo = shard.appendDocument(source);
     shard.restart(1);
@@ -92,7 +92,7 @@ final class ZoneNameTest {
   @Test
   void valueLoggedBeforeTheLevelKeepsItsMeaning() {
     InMemoryShard shard = openShard(true);
-    long earlierSeqNo = appendDate(shard);
+    long earlierSeqNo = shard.mergeDocument("a", UNFIT_NAME);
     shard.writer.setFeatureLevel(FeatureLevel.SAFETY_RULES);
     long laterSeqNo = appendDate(shard);
     shard.restart(1);
@@ -108,6 +108,35 @@ final class ZoneNameTest {
     assertThatThrownBy(() -> appendDate(shard)).hasMessageContaining("failed to parse field [at]");
   }
 
+  @Test
+  void acceptsEveryRegionId() {
+    for (String zone : ZoneId.getAvailableZoneIds()) {
+      if (zone.contains("/") && !zone.startsWith("SystemV")) {
+        assertThat(FORMAT.canParse("2024-01-15 10:00 " + zone)).as(zone).isTrue();
+        assertThat(FORMAT.canParse("2024-07-15 10:00 " + zone)).as(zone).isTrue();
+      }
+    }
+  }
+
+  /** A copy would index these an hour off, also under {@code ignore_malformed}. */
+  @ParameterizedTest
+  @CsvSource({
+    "2024-07-15 10:00 EST,1721052000000",
+    "2024-01-15 10:00 EDT,1705330800000",
+    "2024-11-03 01:30 EST,1730611800000"
+  })
+  void clientCannotWriteAMisreadNameButAMergeKeepsItsMeaning(String date, long loggedMillis) {
+    byte[] source = toJson("{'at':'%s'}".formatted(date)).getBytes(UTF_8);
+    InMemoryShard shard = openShard(true);
+    shard.writer.setFeatureLevel(FeatureLevel.LATEST);
+    assertThatThrownBy(() -> shard.appendDocument(source)).hasMessageContaining("send an offset");
+
+    shard.mergeDocument("a", source);
+    shard.restart(1);
+    assertThat(shard.readValues(0)).containsExactly("at=" + loggedMillis);
+    assertThatThrownBy(() -> shard.appendDocument(source)).hasMessageContaining("send an offset");
+  }
+
   private static InMemoryShard openShard(boolean ignoreMalformed) {
     var shard =
         new InMemoryShard(
@@ -119,6 +148,6 @@ final class ZoneNameTest {
   }
 
   private static long appendDate(InMemoryShard shard) {
-    return shard.appendDocument(toJson("{'at':'2024-07-15 10:00 BST'}").getBytes(UTF_8));
+    return shard.appendDocument(UNFIT_NAME);
   }
 }

@@ -37,7 +37,7 @@ final class IndexEndpoints {
   }
 
   void registerRoutes(Router router) {
-    router.add(
+    router.addWithBody(
         "PUT",
         "/{target}",
         Privilege.ADMIN,

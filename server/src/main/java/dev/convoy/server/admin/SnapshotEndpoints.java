@@ -55,7 +55,7 @@ final class SnapshotEndpoints {
     Set<String> parameters = CatalogEndpoints.TIMEOUT_PARAMETERS;
     router.addSynchronous("GET", SNAPSHOT_PATH, Privilege.ADMIN, parameters, this::getSnapshots);
     router.add("DELETE", SNAPSHOT_PATH, Privilege.ADMIN, parameters, this::purgeSnapshots);
-    router.add(
+    router.addWithBody(
         "POST",
         SNAPSHOT_PATH + "/_restore",
         Privilege.ADMIN,

@@ -60,7 +60,7 @@ final class StreamEndpoints {
         Privilege.READ,
         Route.addParameters(parameters, "expand_wildcards"),
         this::getStreams);
-    router.add(
+    router.addWithBody(
         "POST",
         "/{target}/_rollover",
         Privilege.ADMIN,

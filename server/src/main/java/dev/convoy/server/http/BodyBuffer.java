@@ -6,12 +6,9 @@ import dev.convoy.model.MemoryAccount;
 import dev.convoy.model.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.InflaterInputStream;
+import java.util.stream.IntStream;
 
 /**
  * A request body. Its capacity is reserved as the bytes arrive, so a client cannot hold much memory
@@ -61,17 +58,22 @@ final class BodyBuffer {
 
   /** Replaces the content with its expansion. {@code encoding} is gzip or deflate. */
   void decompress(String encoding) {
-    var compressed = new ByteArrayInputStream(bytes, 0, length);
+    byte[] compressed = bytes;
+    int compressedLength = length;
     maxCapacity = maxBytes;
     bytes = EMPTY;
     length = 0;
-    try (InputStream input =
-        encoding.equals("gzip")
-            ? new GZIPInputStream(compressed, INFLATE_CHUNK_BYTES)
-            : new InflaterInputStream(compressed)) {
+    try (var input = CompressedInput.open(encoding, compressed, compressedLength)) {
       byte[] chunk = new byte[INFLATE_CHUNK_BYTES];
       for (int count = input.read(chunk); count >= 0; count = input.read(chunk)) {
         append(Unpooled.wrappedBuffer(chunk, 0, count));
+      }
+      int streamEnd = compressedLength - input.countTrailingBytes();
+      // Whitespace and zero padding hold nothing that could be lost.
+      if (IntStream.range(streamEnd, compressedLength)
+          .anyMatch(
+              index -> compressed[index] != 0 && !Character.isWhitespace(compressed[index]))) {
+        throw new IOException("other data follows the compressed stream at offset " + streamEnd);
       }
     } catch (IOException malformed) {
       throw ConvoyException.illegalArgument(

@@ -344,6 +344,7 @@ final class HttpExchange implements RequestContext {
             receivedNanos,
             ioThread,
             this);
+    request.checkBodyIsExpected();
     return options.gate().invokeHandler(request, selectExecutor(admitted, ioThread));
   }
 

@@ -4,12 +4,14 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Quantities;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,6 +33,9 @@ public record RestRequest(
     long receivedNanos,
     Executor executor,
     RequestContext context) {
+
+  private static final int MAX_EMPTY_BODY_BYTES = 64;
+  private static final Pattern EMPTY_BODY = Pattern.compile("\\uFEFF?\\s*(\\{\\s*}\\s*)?");
 
   /** Creates a request that belongs to no connection. */
   public RestRequest(
@@ -116,6 +121,20 @@ public record RestRequest(
       return Json.MAPPER.createObjectNode();
     }
     throw new ConvoyException(ErrorCode.PARSE, "request body must be a JSON object");
+  }
+
+  /** Throws a 400 if the handler would ignore the body. Clients may send an empty object. */
+  void checkBodyIsExpected() {
+    if (!route.takesBody() && !isBodyEmpty()) {
+      throw ConvoyException.illegalArgument(
+          "request [%s %s] takes no body".formatted(route.method(), route.pattern()));
+    }
+  }
+
+  private boolean isBodyEmpty() {
+    return body.length == 0
+        || (body.length <= MAX_EMPTY_BODY_BYTES
+            && EMPTY_BODY.matcher(new String(body, StandardCharsets.UTF_8)).matches());
   }
 
   /** Throws a 403 unless the caller holds the route's privilege on this index or stream name. */

@@ -10,9 +10,15 @@ import java.util.stream.Stream;
  *
  * @param pattern a path in which a segment in braces, such as {@code {target}}, is a parameter
  * @param parameters the accepted query parameters, besides those that every route accepts
+ * @param takesBody whether the handler reads the request body
  */
 public record Route(
-    String method, String pattern, Privilege privilege, Set<String> parameters, Handler handler) {
+    String method,
+    String pattern,
+    Privilege privilege,
+    Set<String> parameters,
+    boolean takesBody,
+    Handler handler) {
 
   /** Returns {@code parameters} together with {@code names}. */
   public static Set<String> addParameters(Set<String> parameters, String... names) {

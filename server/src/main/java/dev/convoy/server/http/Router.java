@@ -25,13 +25,33 @@ public final class Router {
 
   /**
    * Adds a route for every combination of method and pattern. Both are separated by {@code |}, as
-   * in {@code add("GET|POST", "/_count|/{target}/_count", ...)}.
+   * in {@code add("GET|POST", "/_count|/{target}/_count", ...)}. A request with a body gets 400.
    */
   public void add(
       String methods,
       String patterns,
       Privilege privilege,
       Set<String> parameters,
+      Route.Handler handler) {
+    addRoutes(methods, patterns, privilege, parameters, false, handler);
+  }
+
+  /** Like {@link #add}, for a handler that reads the request body. */
+  public void addWithBody(
+      String methods,
+      String patterns,
+      Privilege privilege,
+      Set<String> parameters,
+      Route.Handler handler) {
+    addRoutes(methods, patterns, privilege, parameters, true, handler);
+  }
+
+  private void addRoutes(
+      String methods,
+      String patterns,
+      Privilege privilege,
+      Set<String> parameters,
+      boolean takesBody,
       Route.Handler handler) {
     for (String pattern : patterns.split("\\|", -1)) {
       List<String> segments = splitPath(pattern);
@@ -42,7 +62,7 @@ public final class Router {
         node = children.computeIfAbsent(isParameter ? PARAMETER_KEY : segment, _ -> new PathNode());
       }
       for (String method : methods.split("\\|", -1)) {
-        var route = new Route(method, pattern, privilege, parameters, handler);
+        var route = new Route(method, pattern, privilege, parameters, takesBody, handler);
         if (node.entries.putIfAbsent(method, new RouteEntry(route, segments)) != null) {
           throw new IllegalStateException("duplicate route " + method + " " + pattern);
         }
@@ -125,6 +145,11 @@ public final class Router {
         throw ConvoyException.illegalArgument(
             "request [%s] contains unrecognized parameter: [%s]"
                 .formatted(decoder.rawPath(), name));
+      }
+      if (!parameter.getValue().stream().allMatch(parameter.getValue().getLast()::equals)) {
+        throw ConvoyException.illegalArgument(
+            "parameter [%s] occurs with different values; separate the elements of a list with commas"
+                .formatted(name));
       }
       parameters.put(name, parameter.getValue().getLast());
     }

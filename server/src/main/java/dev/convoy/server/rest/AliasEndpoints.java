@@ -43,8 +43,8 @@ public final class AliasEndpoints {
         Privilege.READ,
         Route.addParameters(parameters, "local"),
         this::getAliases);
-    router.add("POST", "/_aliases", Privilege.ADMIN, parameters, this::runActions);
-    router.add(
+    router.addWithBody("POST", "/_aliases", Privilege.ADMIN, parameters, this::runActions);
+    router.addWithBody(
         "PUT|POST|DELETE",
         "/{target}/_alias/{name}|/{target}/_aliases/{name}",
         Privilege.ADMIN,

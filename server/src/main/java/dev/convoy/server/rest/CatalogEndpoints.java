@@ -63,20 +63,20 @@ public final class CatalogEndpoints {
         router,
         "/_settings|/_settings/{name}|/{target}/_settings|/{target}/_settings/{name}",
         this::describeSettings);
-    router.add(
+    router.addWithBody(
         "PUT|POST",
         "/{target}/_mapping|/{target}/_mappings",
         Privilege.ADMIN,
         TARGET_PARAMETERS,
         this::putMapping);
-    router.add(
+    router.addWithBody(
         "PUT",
         "/_settings|/{target}/_settings",
         Privilege.ADMIN,
         TARGET_PARAMETERS,
         this::putIndexSettings);
     Set<String> clusterParameters = Route.addParameters(TIMEOUT_PARAMETERS, "flat_settings");
-    router.add(
+    router.addWithBody(
         "PUT", "/_cluster/settings", Privilege.ADMIN, clusterParameters, this::putClusterSettings);
     router.addSynchronous(
         "GET",

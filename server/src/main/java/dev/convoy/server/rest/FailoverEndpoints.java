@@ -46,7 +46,7 @@ public final class FailoverEndpoints {
     router.addSynchronous("GET", "/_failover", Privilege.AUTHENTICATED, Set.of(), _ -> getStatus());
     router.addSynchronous(
         "GET", "/_failover/writable", Privilege.PUBLIC, Set.of(), _ -> checkWritable());
-    router.add(
+    router.addWithBody(
         "PUT",
         "/_failover/group",
         Privilege.ADMIN,

@@ -69,7 +69,7 @@ public final class ResourceEndpoints {
   /** Adds the routes that store and delete the resource named by the {@code {name}} segment. */
   public void addChangeRoutes(
       Router router, String pattern, Privilege privilege, Resource.Kind kind) {
-    router.add(
+    router.addWithBody(
         "PUT|POST",
         pattern,
         privilege,

@@ -62,7 +62,7 @@ record DeleteByQueryEndpoint(
   void registerRoutes(ReadRoutes routes) {
     routes
         .router()
-        .add(
+        .addWithBody(
             "POST",
             "/{target}/_delete_by_query",
             Privilege.READ_AND_WRITE,

@@ -59,12 +59,12 @@ record GetEndpoints(ReadCoordinator coordinator) {
   }
 
   void registerRoutes(ReadRoutes routes) {
-    routes.add(
+    routes.addWithoutBody(
         "GET",
         "/{target}/_doc/{id}",
         PARAMETERS,
         request -> getOne(request, GetEndpoints::renderDocument));
-    routes.add(
+    routes.addWithoutBody(
         "GET",
         "/{target}/_source/{id}",
         PARAMETERS,
@@ -105,8 +105,9 @@ record GetEndpoints(ReadCoordinator coordinator) {
     Options body = Options.parse("_mget", NumericIds.parseBody(request), "docs", "ids");
     SourceFilter defaultSource = SourceFilter.parse(SearchParameters.buildSourceOption(request));
     List<JsonNode> documents = new ArrayList<>(Options.toList(body.get("docs")));
-    ReadRoutes.checkItemCount("docs", documents.size() + body.get("ids").size());
-    body.get("ids").forEach(id -> documents.add(Json.MAPPER.createObjectNode().set("_id", id)));
+    List<JsonNode> ids = Options.toList(body.get("ids"));
+    ReadRoutes.checkItemCount("docs", documents.size() + ids.size());
+    ids.forEach(id -> documents.add(Json.MAPPER.createObjectNode().set("_id", id)));
     String target = request.findParameter("target");
     List<Item> items = new ArrayList<>();
     for (JsonNode node : documents) {

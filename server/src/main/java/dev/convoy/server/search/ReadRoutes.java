@@ -22,17 +22,22 @@ record ReadRoutes(Router router, ReadExecutor executor) {
   private static final int ENVELOPE_BYTES = 512;
 
   void add(String methods, String patterns, Set<String> parameters, Route.Handler handler) {
-    router.add(
-        methods,
-        patterns,
-        Privilege.READ,
-        parameters,
-        request -> executor.admit(() -> handler.handle(request)));
+    router.addWithBody(methods, patterns, Privilege.READ, parameters, admitBefore(handler));
+  }
+
+  private Route.Handler admitBefore(Route.Handler handler) {
+    return request -> executor.admit(() -> handler.handle(request));
+  }
+
+  /** Like {@link #add}, for a handler that reads no body. */
+  void addWithoutBody(
+      String methods, String patterns, Set<String> parameters, Route.Handler handler) {
+    router.add(methods, patterns, Privilege.READ, parameters, admitBefore(handler));
   }
 
   /** Like {@link #add}, for a handler that may start on the I/O thread if the body is small. */
   void addInline(String methods, String patterns, Set<String> parameters, Route.Handler handler) {
-    router.add(
+    router.addWithBody(
         methods,
         patterns,
         Privilege.READ,

@@ -70,6 +70,11 @@ final class SearchParameters {
    * keys are appended.
    */
   static ObjectNode buildBody(RestRequest request) {
+    for (String name : QUERY_STRING_PARAMETERS) {
+      if (request.findParameter(name) != null && request.findParameter("q") == null) {
+        throw ConvoyException.illegalArgument("parameter [" + name + "] requires [q]");
+      }
+    }
     ObjectNode body = NumericIds.parseBody(request);
     for (Map.Entry<String, String> parameter : request.parameters().entrySet()) {
       String name = parameter.getKey();
@@ -87,15 +92,9 @@ final class SearchParameters {
     return body;
   }
 
-  /** Like {@link #buildBody}, but throws a 400 if a part of the query would be ignored. */
+  /** Like {@link #buildBody}, but throws a 400 if {@code q} would replace the body's query. */
   static ObjectNode buildBodyWithOneQuery(RestRequest request) {
-    if (request.findParameter("q") == null) {
-      for (String name : QUERY_STRING_PARAMETERS) {
-        if (request.findParameter(name) != null) {
-          throw ConvoyException.illegalArgument("parameter [" + name + "] requires [q]");
-        }
-      }
-    } else if (request.parseBody().hasNonNull("query")) {
+    if (request.findParameter("q") != null && request.parseBody().hasNonNull("query")) {
       throw ConvoyException.illegalArgument("[q] excludes a [query] in the request body");
     }
     return buildBody(request);

@@ -27,7 +27,7 @@ record ApiKeyEndpoints(MetadataService metadata) {
   private static final String PATH = "/_security/api_key";
 
   void registerRoutes(Router router) {
-    router.add("POST|PUT", PATH, Privilege.ADMIN, Set.of(), this::createKey);
+    router.addWithBody("POST|PUT", PATH, Privilege.ADMIN, Set.of(), this::createKey);
     router.addSynchronous("GET", PATH, Privilege.ADMIN, Set.of(), _ -> listKeys());
     router.add("DELETE", PATH + "/{name}", Privilege.ADMIN, Set.of(), this::deleteKey);
   }

@@ -52,16 +52,17 @@ final class WriteEndpoints {
     Set<String> conditional = Route.addParameters(PARAMETERS, "if_seq_no", "if_primary_term");
     Set<String> indexing = Route.addParameters(conditional, "op_type");
     Route.Handler index = request -> writeDocument(request, readOperationType(request));
-    router.add("POST|PUT", "/_bulk|/{target}/_bulk", Privilege.WRITE, PARAMETERS, this::writeBulk);
-    router.add("POST", "/{target}/_doc", Privilege.WRITE, indexing, index);
-    router.add("POST|PUT", "/{target}/_doc/{id}", Privilege.WRITE, indexing, index);
-    router.add(
+    router.addWithBody(
+        "POST|PUT", "/_bulk|/{target}/_bulk", Privilege.WRITE, PARAMETERS, this::writeBulk);
+    router.addWithBody("POST", "/{target}/_doc", Privilege.WRITE, indexing, index);
+    router.addWithBody("POST|PUT", "/{target}/_doc/{id}", Privilege.WRITE, indexing, index);
+    router.addWithBody(
         "POST|PUT",
         "/{target}/_create/{id}",
         Privilege.WRITE,
         PARAMETERS,
         request -> writeDocument(request, WriteItem.Type.CREATE));
-    router.add(
+    router.addWithBody(
         "POST",
         "/{target}/_update/{id}",
         Privilege.WRITE,

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options that apply to every item of a write request.
  *
- * @param timeout how long to retry on a shard that has no primary or no majority
+ * @param timeout how long to retry on a shard that has no primary or no majority; at least {@link
+ *     #MIN_TIMEOUT}
  * @param refresh whether the response waits until every copy in this cluster shows the writes
  * @param permittedNames the indices and streams that the caller may write to
  * @param credentialCheck throws if the caller's credential is no longer valid
@@ -30,6 +31,17 @@ public record WriteOptions(
   public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
   private static final Set<String> NEUTRAL_QUERY_PARAMETERS =
       Set.of("pipeline", "require_alias", "wait_for_active_shards");
+
+  /**
+   * A coordinator cannot tell a shard without a majority from one that is syncing the write,
+   * opening its copies or being created. It therefore waits this long even under {@code
+   * timeout=0s}.
+   */
+  static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+
+  public WriteOptions {
+    timeout = timeout.compareTo(MIN_TIMEOUT) < 0 ? MIN_TIMEOUT : timeout;
+  }
 
   /** Creates the options of a write whose credential, if any, another cluster checks. */
   public WriteOptions(Duration timeout, boolean refresh, Predicate<String> permittedNames) {

@@ -54,19 +54,19 @@ class HttpServerTest {
   @BeforeEach
   void startServer() throws IOException {
     var router = new Router();
-    router.addSynchronous(
+    router.addWithBody(
         "POST",
         "/_echo",
         Privilege.WRITE,
         Set.of(),
-        request -> RestResponse.ofJson(request.parseBody()));
+        request -> CompletableFuture.completedFuture(RestResponse.ofJson(request.parseBody())));
     router.addSynchronous(
         "GET",
         "/{target}/_doc/{id}",
         Privilege.READ,
         Set.of("q"),
         request -> RestResponse.ofJson(Json.MAPPER.valueToTree(request.parameters())));
-    router.add(
+    router.addWithBody(
         "POST",
         "/_thread",
         Privilege.WRITE,
@@ -74,7 +74,7 @@ class HttpServerTest {
         _ ->
             CompletableFuture.completedFuture(
                 RestResponse.ofText(RestResponse.TEXT_TYPE, Thread.currentThread().getName())));
-    router.add(
+    router.addWithBody(
         "POST",
         "/_deferred",
         Privilege.WRITE,
@@ -245,6 +245,24 @@ class HttpServerTest {
     String truncated = compressed.substring(0, compressed.length() - 4);
     assertThat(exchange(formatRequest("POST /_echo", truncated, "Content-Encoding: gzip", CLOSE)))
         .contains("not valid gzip");
+  }
+
+  @Test
+  void refusesABodyThatTheHandlerWouldIgnore() throws IOException {
+    assertThat(
+            exchange(
+                formatRequest("GET /a/_doc/x", "{\"query\":{}}")
+                    + formatRequest("GET /a/_doc/x", "{ }\r\n", CLOSE)))
+        .containsSubsequence("HTTP/1.1 400", "takes no body", "HTTP/1.1 200");
+  }
+
+  @Test
+  void refusesAParameterWithTwoValues() throws IOException {
+    assertThat(
+            exchange(
+                formatRequest("GET /a/_doc/x?q=1&q=2", "")
+                    + formatRequest("GET /a/_doc/x?q=1&q=1", "", CLOSE)))
+        .containsSubsequence("HTTP/1.1 400", "[q] occurs with different values", "HTTP/1.1 200");
   }
 
   @Test

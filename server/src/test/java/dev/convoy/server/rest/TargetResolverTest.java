@@ -103,7 +103,7 @@ class TargetResolverTest {
     metadata.addIndex(4, ".ds-secret-1", "secret", "a");
     ClusterState state =
         metadata.getState().apply(MetadataDelta.newBuilder().addResources(alias).build());
-    var route = new Route("GET", "/", Privilege.READ, Set.of(), null);
+    var route = new Route("GET", "/", Privilege.READ, Set.of(), false, null);
     var request =
         new RestRequest(route, parameters, new byte[0], name -> !name.startsWith("secret"), 0);
     return TargetResolver.resolveIndices(state, request, expression).stream()

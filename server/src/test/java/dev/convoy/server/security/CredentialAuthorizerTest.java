@@ -165,7 +165,7 @@ class CredentialAuthorizerTest {
   private Predicate<String> authorizeRequest(
       String authorization, Privilege privilege, String path) {
     return authorizer.authorize(
-        authorization, new Route("GET", path, privilege, Set.of(), _ -> null));
+        authorization, new Route("GET", path, privilege, Set.of(), false, _ -> null));
   }
 
   private int getErrorStatus(String authorization, Privilege privilege) {

@@ -56,6 +56,34 @@ class SingleNodeApiTest {
   }
 
   @Test
+  void zeroTimeoutDoesNotFailAWriteToAHealthyShard() {
+    client.post("/zero-timeout/_doc", EVENT);
+    for (int attempt = 0; attempt < 100; attempt++) {
+      assertThat(client.send("POST", "/zero-timeout/_doc?timeout=0s", EVENT).status())
+          .isEqualTo(201);
+    }
+  }
+
+  @Test
+  void refusesInputThatWouldBeIgnored() {
+    client.put("/kept/_doc/1", EVENT);
+    String query = "{\"query\":{\"term\":{\"speed\":2}}}";
+    assertError(client.send("DELETE", "/kept", query), 400, "takes no body");
+    assertError(client.send("DELETE", "/kept/_doc/1", "{\"if_seq_no\":7}"), 400, "takes no body");
+    assertError(
+        client.send("POST", "/_failover/promote", "{\"force\":true}"), 400, "takes no body");
+    assertError(
+        client.send("POST", "/kept/_search?default_operator=AND", query), 400, "requires [q]");
+    assertError(client.send("POST", "/kept/_search", query + query), 400, "railing");
+    assertThat(
+            client
+                .post("/kept/_mget", "{\"docs\":[{\"_id\":\"2\"}],\"ids\":\"1\"}")
+                .findValues("found"))
+        .map(JsonNode::asBoolean)
+        .containsExactly(false, true);
+  }
+
+  @Test
   void changesADocumentConditionally() {
     client.put("/orders", "{\"settings\":{\"number_of_shards\":5}}");
     JsonNode created = client.post("/orders/_doc", "\uFEFF{\"state\":\"new\"}");

@@ -264,7 +264,8 @@ class EndpointSecurityTest {
           case "_msearch" -> "{}\n{}\n";
           case "_mget" -> "{\"ids\":[\"1\"]}";
           case "_delete_by_query" -> "{\"query\":{\"match_all\":{}}}";
-          default -> route.privilege() == Privilege.WRITE ? "{\"doc\":{}}" : null;
+          default ->
+              route.privilege() == Privilege.WRITE && route.takesBody() ? "{\"doc\":{}}" : null;
         };
     return client.send(route.method(), path + query, body);
   }
