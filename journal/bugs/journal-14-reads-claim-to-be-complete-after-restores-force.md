@@ -2,6 +2,8 @@
 
 Status: open
 
+**This is a limit of the design.** Every disk that knew the write is gone, or the operator gave its holder up. What remains equals the state after a crash without that write, in which the read is complete.
+
 - **Found by** a model tester's reading of the admitted limits, at 034bf420, and then shown on real processes.
 - **Kind.** Wrong answer. Trigger: an operator's action.
 - **Promise.** While the leader may lack acknowledged writes, every read reports `incomplete`.

@@ -2,6 +2,8 @@
 
 Status: open
 
+**This is a limit of the design.** A restored volume snapshot equals a power loss at that moment. The third voter, the followers and the store already reveal whatever they hold, and only a request to one of them before each acknowledgement would tell more.
+
 Found by the model that fixed [journal-3](journal-3-snapshot-and-lost-disk-lose-writes.md), as what remains of it. Kind: lost data. Trigger: the restore of
 a majority of a shard's disks.
 
