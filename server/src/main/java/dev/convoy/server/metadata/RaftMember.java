@@ -6,6 +6,7 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataEntry;
 import dev.convoy.protocol.controller.VoteGuard;
 import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
+import dev.convoy.server.copy.FailStop;
 import dev.convoy.server.metadata.RaftDirectory.RaftGroupInfo;
 import java.io.Closeable;
 import java.io.IOException;
@@ -85,6 +86,7 @@ final class RaftMember implements Closeable {
   private static final int MAX_FOLLOWER_LAG_ENTRIES = 200;
   private static final int COMMIT_POLL_INTERVAL_MILLIS = 100;
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration APPLY_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration MAX_DISK_LAG = Duration.ofSeconds(3);
   private static final Duration SNAPSHOT_CHECK_INTERVAL = Duration.ofSeconds(5);
@@ -427,7 +429,10 @@ final class RaftMember implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (server) {
+    // An entry can still commit after the wait. Only the end of the process stops Ratis then.
+    try (var _ =
+        new CloseWatchdog(
+            server, CLOSE_TIMEOUT, timeout -> FailStop.haltNode("closing Raft", timeout))) {
       waitUntilCommitsAreApplied();
       if (isRunning()) {
         lastEntryAtClose = getLastEntry();
