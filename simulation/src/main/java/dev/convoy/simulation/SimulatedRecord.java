@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -180,8 +181,9 @@ final class SimulatedRecord implements MergeWriter {
     }
   }
 
+  /** Refuses a violation, as the server does for a source that it cannot store at all. */
   @Override
-  public void putRecord(DocumentRecord record) {
+  public @Nullable String putRecord(DocumentRecord record) {
     checkMapping(record);
     boolean isDuplicate = record.origins().isRemoved() && !index.getStream().isEmpty();
     world.countEvent(isDuplicate ? "removed duplicates" : "joined records");
@@ -201,6 +203,7 @@ final class SimulatedRecord implements MergeWriter {
     recordReorderedOperation(record);
     changes.put(record.id(), record);
     operationCount++;
+    return null;
   }
 
   /** A join that gives a restored leader's write a new origin has logged that write again. */
@@ -238,10 +241,11 @@ final class SimulatedRecord implements MergeWriter {
   }
 
   @Override
-  public void putDocument(String id, ByteString source) {
+  public @Nullable String putDocument(String id, ByteString source) {
     checkMapping(new DocumentRecord(id, DocumentOrigins.NONE, 0, source));
     world.countEvent("documents of joiners");
     addOperation(WriteItem.Type.INDEX, findRecord(id), source);
+    return null;
   }
 
   @Override

@@ -97,8 +97,8 @@ final class DocumentEncoder {
         encodeValue(document, column, start, offset, bits, literals);
       }
     }
-    // Only the structure parser finds [_doc_count], so a merged layout with it must not match.
-    if (isNewLayout && !document.hasDocCount) {
+    // Only the structure parser finds these, so a merged layout with one must not match.
+    if (isNewLayout && !document.hasDocCount && document.violation == null) {
       matcher.acceptLayout(layoutHash);
     }
   }

@@ -27,7 +27,8 @@ final class DocumentParser {
       IndexInfo index,
       FeatureLevel level,
       @Nullable LayoutMatcher matcher,
-      long maxIndexedBytes) {
+      long maxIndexedBytes,
+      boolean skipsViolations) {
     if (length > MAX_SOURCE_BYTES) {
       throw ConvoyException.illegalArgument(
           "the source has " + length + " bytes; the limit is " + MAX_SOURCE_BYTES);
@@ -37,9 +38,10 @@ final class DocumentParser {
     }
     var document = new ParsedDocument(buffer, offset, offset + length, mapping);
     if (matcher == null || !matcher.matchInto(document)) {
-      document = parseStructure(buffer, offset, offset + length, mapping, index, level);
+      document =
+          parseStructure(buffer, offset, offset + length, mapping, index, level, skipsViolations);
     }
-    converter.startDocument(!index.getStream().isEmpty());
+    converter.startDocument(!index.getStream().isEmpty(), skipsViolations);
     var counter = new IndexedByteCounter(maxIndexedBytes);
     for (int value = 0; value < document.getValueCount(); value++) {
       converter.convertValue(
@@ -52,6 +54,9 @@ final class DocumentParser {
     }
     document.indexedBytes = counter.byteCount;
     document.misreadDateError = converter.getMisreadDateError();
+    if (document.violation == null) {
+      document.violation = converter.getViolation();
+    }
     return document;
   }
 
@@ -62,11 +67,12 @@ final class DocumentParser {
       int end,
       Mapping initialMapping,
       IndexInfo index,
-      FeatureLevel level) {
+      FeatureLevel level,
+      boolean skipsViolations) {
     Mapping mapping = initialMapping;
     while (true) {
       var document = new ParsedDocument(buffer, start, end, mapping);
-      ObjectNode dynamicFields = StructureParser.parseInto(document, index, level);
+      ObjectNode dynamicFields = StructureParser.parseInto(document, index, level, skipsViolations);
       if (dynamicFields.isEmpty()) {
         return document;
       }

@@ -29,6 +29,9 @@ public final class ParsedDocument {
   /** Why a date would be indexed at another instant than it names, or null. */
   @Nullable ConvoyException misreadDateError;
 
+  /** The error of the first value that was left unindexed because it violates the mapping. */
+  @Nullable ConvoyException violation;
+
   private final Mapping mapping;
   private Binding[] bindings = new Binding[INITIAL_CAPACITY];
   private int[] positions = new int[INITIAL_CAPACITY * STRIDE];
@@ -64,6 +67,11 @@ public final class ParsedDocument {
     if (misreadDateError != null) {
       throw misreadDateError;
     }
+  }
+
+  /** Returns why the first violating value was left unindexed, or null if none was. */
+  public @Nullable String getViolation() {
+    return violation == null ? null : violation.getReason();
   }
 
   public byte[] copySource() {

@@ -99,23 +99,37 @@ public final class RecordEncoder implements DocumentSource {
    */
   public ParsedDocument parseSource(
       byte[] buffer, int offset, int length, Mapping baseMapping, IndexInfo index) {
-    return parseSource(buffer, offset, length, baseMapping, index, Long.MAX_VALUE);
+    return parseSource(buffer, offset, length, baseMapping, index, Long.MAX_VALUE, false);
   }
 
-  /** Also throws a 413 above a limit on {@link ParsedDocument#getIndexedBytes}. */
+  /**
+   * Also throws a 413 above a limit on {@link ParsedDocument#getIndexedBytes}.
+   *
+   * @param skipsViolations whether a value that violates the mapping is left unindexed, as under
+   *     {@code ignore_malformed}, and reported by {@link ParsedDocument#getViolation}
+   */
   public ParsedDocument parseSource(
       byte[] buffer,
       int offset,
       int length,
       Mapping baseMapping,
       IndexInfo index,
-      long maxIndexedBytes) {
+      long maxIndexedBytes,
+      boolean skipsViolations) {
     LayoutMatcher usableMatcher = baseMapping.equals(current.mapping()) ? matcher : null;
     return WORKSPACE
         .get()
         .parser
         .parseSource(
-            buffer, offset, length, baseMapping, index, level, usableMatcher, maxIndexedBytes);
+            buffer,
+            offset,
+            length,
+            baseMapping,
+            index,
+            level,
+            usableMatcher,
+            maxIndexedBytes,
+            skipsViolations);
   }
 
   /**

@@ -34,6 +34,7 @@ final class StructureParser {
   private final Mapping mapping;
   private final IndexInfo index;
   private final FeatureLevel level;
+  private final boolean skipsViolations;
   private final ObjectNode dynamicFields = Json.MAPPER.createObjectNode();
   private int timestampCount;
 
@@ -43,7 +44,12 @@ final class StructureParser {
   private record BoundValue(Binding binding, int start, int end) {}
 
   private StructureParser(
-      JsonParser parser, ParsedDocument document, IndexInfo index, FeatureLevel level) {
+      JsonParser parser,
+      ParsedDocument document,
+      IndexInfo index,
+      FeatureLevel level,
+      boolean skipsViolations) {
+    this.skipsViolations = skipsViolations;
     this.index = index;
     this.level = level;
     this.parser = parser;
@@ -57,10 +63,11 @@ final class StructureParser {
    * @return the definitions of unmapped fields by path. If there are any, {@code document} is
    *     incomplete: the caller extends the mapping and parses again.
    */
-  static ObjectNode parseInto(ParsedDocument document, IndexInfo index, FeatureLevel level) {
+  static ObjectNode parseInto(
+      ParsedDocument document, IndexInfo index, FeatureLevel level, boolean skipsViolations) {
     int length = document.sourceEnd - document.sourceStart;
     try (var parser = Json.MAPPER.createParser(document.buffer, document.sourceStart, length)) {
-      return new StructureParser(parser, document, index, level).parseRoot();
+      return new StructureParser(parser, document, index, level, skipsViolations).parseRoot();
     } catch (JacksonException e) {
       throw Mapping.createParsingError("failed to parse: " + Json.describeError(e));
     }
@@ -101,7 +108,8 @@ final class StructureParser {
     } else if (field != null) {
       // Such a null maps nothing, so it can precede the field in a stored document.
       if (!parser.hasToken(JsonToken.VALUE_NULL)) {
-        throw ValueConverter.createError(field, "it has no property [" + names.get(1) + "]");
+        skipViolatingValue(
+            path, ValueConverter.createError(field, "it has no property [" + names.get(1) + "]"));
       }
     } else if (object == null) {
       parseUnmapped(parent, names);
@@ -124,10 +132,12 @@ final class StructureParser {
       }
       case VALUE_NULL -> {}
       default ->
-          throw Mapping.createParsingError(
-              "object mapping for ["
-                  + object.name()
-                  + "] expected an object, but found a concrete value");
+          skipViolatingValue(
+              object.name(),
+              Mapping.createParsingError(
+                  "object mapping for ["
+                      + object.name()
+                      + "] expected an object, but found a concrete value"));
     }
   }
 
@@ -145,7 +155,9 @@ final class StructureParser {
       } else if (token == JsonToken.START_OBJECT && field.ignoreMalformed()) {
         parseUnindexed(field.name().hashCode());
       } else if (token == JsonToken.START_OBJECT) {
-        throw ValueConverter.createError(field, "expected a value but found an object");
+        skipViolatingValue(
+            field.name(),
+            ValueConverter.createError(field, "expected a value but found an object"));
       } else {
         addFieldValue(field);
       }
@@ -174,7 +186,7 @@ final class StructureParser {
       parts.forEach(this::addValue);
     } catch (IllegalArgumentException malformed) {
       if (!field.ignoreMalformed()) {
-        throw malformed;
+        reportViolation(ValueConverter.createError(field, malformed.getMessage()));
       }
       while (parser.streamReadContext().getNestingDepth() > outerDepth) {
         parser.nextToken();
@@ -189,10 +201,13 @@ final class StructureParser {
           "Field [" + path + "] is a metadata field and cannot be added inside a document");
     }
     if (parent.dynamic() == Dynamic.STRICT) {
-      throw new ConvoyException(
-          ErrorCode.STRICT_DYNAMIC_MAPPING,
-          "mapping set to strict, dynamic introduction of [%s] within [%s] is not allowed"
-              .formatted(names.getFirst(), parent.name().isEmpty() ? "_doc" : parent.name()));
+      skipViolatingValue(
+          path,
+          new ConvoyException(
+              ErrorCode.STRICT_DYNAMIC_MAPPING,
+              "mapping set to strict, dynamic introduction of [%s] within [%s] is not allowed"
+                  .formatted(names.getFirst(), parent.name().isEmpty() ? "_doc" : parent.name())));
+      return;
     }
     Mapping.checkFieldCount(dynamicFields.size(), index.getSettingsMap());
     if (parent.dynamic() == Dynamic.FALSE) {
@@ -231,6 +246,21 @@ final class StructureParser {
   private void addDynamicField(String path, JsonNode definition) {
     MappingRequestLimits.checkPathLength(path);
     dynamicFields.set(path, definition);
+  }
+
+  /** Leaves the current value unindexed, or throws {@code error}. */
+  private void skipViolatingValue(String path, ConvoyException error) {
+    reportViolation(error);
+    parseUnindexed(path.hashCode());
+  }
+
+  private void reportViolation(ConvoyException error) {
+    if (!skipsViolations) {
+      throw error;
+    }
+    if (document.violation == null) {
+      document.violation = error;
+    }
   }
 
   private void parseUnindexed(int pathHash) {

@@ -35,11 +35,13 @@ public final class ValueConverter {
   private double longitude;
   private boolean hasFirstCoordinate;
   private boolean requiresTimestamp;
+  private boolean skipsViolations;
+  private @Nullable ConvoyException violation;
   private @Nullable ConvoyException misreadDateError;
 
   /**
    * Only a {@code validating} converter throws on a malformed value. In a logged document such a
-   * value was accepted under {@code ignore_malformed}, and is skipped.
+   * value was accepted under {@code ignore_malformed} or by a merge, and is skipped.
    */
   public ValueConverter(boolean validating) {
     this.validating = validating;
@@ -52,15 +54,22 @@ public final class ValueConverter {
   }
 
   public void startDocument() {
-    startDocument(false);
+    startDocument(false, false);
   }
 
-  /** If {@code inStream}, {@code ignore_malformed} does not apply to {@code @timestamp}. */
-  void startDocument(boolean inStream) {
+  /** If {@code inStream}, a malformed {@code @timestamp} is never skipped. */
+  void startDocument(boolean inStream, boolean skipsMalformedValues) {
+    skipsViolations = skipsMalformedValues;
+    violation = null;
     requiresTimestamp = inStream;
     misreadDateError = null;
     unescaper.releaseLargeBuffer();
     hasFirstCoordinate = false;
+  }
+
+  /** See {@link ParsedDocument#violation}. */
+  @Nullable ConvoyException getViolation() {
+    return violation;
   }
 
   /** See {@link ParsedDocument#misreadDateError}. Only a validating converter finds one. */
@@ -132,8 +141,13 @@ public final class ValueConverter {
       boolean isNull = !binding.quoted() && text[start] == 'n';
       if (validating && (isRequiredTimestamp(field) || !(field.ignoreMalformed() || isNull))) {
         String preview = new String(text, start, Math.min(end - start, MAX_PREVIEW_BYTES), UTF_8);
-        throw createError(
-            field, "%.400s. Preview of field's value: '%s'".formatted(e.getMessage(), preview));
+        ConvoyException error =
+            createError(
+                field, "%.400s. Preview of field's value: '%s'".formatted(e.getMessage(), preview));
+        if (!skipsViolations || isRequiredTimestamp(field)) {
+          throw error;
+        }
+        violation = violation == null ? error : violation;
       }
     }
   }

@@ -83,7 +83,7 @@ final class MergePlan implements MergeWriter {
   }
 
   @Override
-  public void putRecord(DocumentRecord record) {
+  public @Nullable String putRecord(DocumentRecord record) {
     String id = record.id();
     DocumentOrigins origins = record.origins();
     StoredDocument current = findDocument(id);
@@ -98,18 +98,21 @@ final class MergePlan implements MergeWriter {
     } else if (current != null && Arrays.equals(current.source(), source)) {
       plan.addNoop(current, section);
     } else {
-      ParsedDocument document = plan.parseSource(source, 0, source.length);
+      ParsedDocument document = plan.parseMergedSource(source);
       plan.addOperation(Kind.INDEX, id, current, document, record.version(), section);
       if (addsDelete) {
         plan.addNoop(findDocument(id), section);
       }
+      return document.getViolation();
     }
+    return null;
   }
 
   @Override
-  public void putDocument(String id, ByteString source) {
-    ParsedDocument document = plan.parseSource(source.toByteArray(), 0, source.size());
+  public @Nullable String putDocument(String id, ByteString source) {
+    ParsedDocument document = plan.parseMergedSource(source.toByteArray());
     plan.addOperation(Kind.INDEX, id, findDocument(id), document, 1, null);
+    return document.getViolation();
   }
 
   @Override

@@ -97,12 +97,23 @@ final class RecordPlan {
 
   /** Validates a source, or throws a 400. */
   ParsedDocument parseSource(byte[] buffer, int offset, int length) {
+    return parseSource(buffer, offset, length, /* skipsViolations= */ false);
+  }
+
+  /** Parses a source that another cluster has acknowledged under its own mapping. */
+  ParsedDocument parseMergedSource(byte[] source) {
+    return parseSource(source, 0, source.length, /* skipsViolations= */ true);
+  }
+
+  private ParsedDocument parseSource(
+      byte[] buffer, int offset, int length, boolean skipsViolations) {
     if (documentCapacity <= 0) {
       throw ConvoyException.illegalArgument(
           "Number of documents in the shard cannot exceed [" + IndexWriter.MAX_DOCS + "]");
     }
     ParsedDocument document =
-        encoder.parseSource(buffer, offset, length, mapping, index, maxIndexedBytes);
+        encoder.parseSource(
+            buffer, offset, length, mapping, index, maxIndexedBytes, skipsViolations);
     if (newFieldRefusal != null && !document.getMapping().equals(mapping)) {
       throw newFieldRefusal;
     }

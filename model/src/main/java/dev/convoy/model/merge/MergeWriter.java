@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.convoy.model.Branch;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one append of a merge on a primary, between two client writes. The view includes every
@@ -20,14 +21,17 @@ public interface MergeWriter extends DocumentView {
   void appendUnchanged(RecordBatch records);
 
   /**
-   * Plans to replace the record of an id, origins included.
+   * Plans to replace the record of an id, origins included. A value that violates the shard's
+   * mapping stays in the source and is not indexed.
    *
-   * @throws dev.convoy.model.ConvoyException if the source violates the shard's mapping
+   * @return the reason for the first such value, or null
+   * @throws dev.convoy.model.ConvoyException if the source exceeds a limit, or is an event without
+   *     a valid timestamp
    */
-  void putRecord(DocumentRecord record);
+  @Nullable String putRecord(DocumentRecord record);
 
   /** Like {@link #putRecord}, for a put that gets its origin in {@link #getBranch}. */
-  void putDocument(String id, ByteString source);
+  @Nullable String putDocument(String id, ByteString source);
 
   /** Plans to raise the shard's marks, after the operations planned so far. */
   void putMarks(HighWaterMarks marks);

@@ -124,7 +124,7 @@ final class PageJoin {
       } else if (offered.isLive() && entry.getKey() >= storedEnd) {
         Branch branch = progress.findBranch();
         if (branch == null) {
-          conflicts.add(planNewWrite(writer, own, offered));
+          planNewWrite(writer, own, offered, conflicts);
         } else {
           DocumentOrigins put =
               DocumentOrigins.NONE.applyPut(new Origin(branch, entry.getKey()), EventVersion.NONE);
@@ -186,7 +186,7 @@ final class PageJoin {
     }
     DocumentRecord joined = RecordJoin.joinRecords(own, offered);
     try {
-      putIfChanged(writer, stored, joined);
+      conflicts.add(putIfChanged(writer, stored, joined));
       if (hasRepeatedOrigins) {
         conflicts.add(findSourceConflict(own, joined));
         conflicts.add(findSourceConflict(offered, joined));
@@ -197,7 +197,7 @@ final class PageJoin {
     } catch (ConvoyException invalid) {
       // The holder's deletes hold even though its document cannot be stored.
       DocumentRecord remainder = RecordJoin.applyLastDelete(own, offered);
-      putIfChanged(writer, own, remainder);
+      conflicts.add(putIfChanged(writer, own, remainder));
       DocumentRecord rejected = RecordJoin.applyLastDelete(offered, own);
       if (rejected.isLive()) {
         conflicts.add(Conflict.create(shardId, rejected, rejected.origins(), invalid.getReason()));
@@ -219,23 +219,39 @@ final class PageJoin {
         .withKey(Conflict.computeKey(undeleted));
   }
 
-  private @Nullable Conflict planNewWrite(
-      MergeWriter writer, DocumentRecord own, DocumentRecord offered) {
+  private void planNewWrite(
+      MergeWriter writer,
+      DocumentRecord own,
+      DocumentRecord offered,
+      List<@Nullable Conflict> conflicts) {
     try {
-      writer.putDocument(offered.id(), offered.source());
+      conflicts.add(reportViolation(offered, writer.putDocument(offered.id(), offered.source())));
     } catch (ConvoyException invalid) {
-      return Conflict.create(shardId, offered, offered.origins(), invalid.getReason());
+      conflicts.add(Conflict.create(shardId, offered, offered.origins(), invalid.getReason()));
+      return;
     }
-    // The key must not change while clients keep writing the id, or the page would never be logged.
-    return own.isLive()
-        ? Conflict.create(shardId, own, own.origins(), "a joining cluster wrote the document")
-            .withKey(Conflict.computeKey(offered.origins()))
-        : null;
+    if (own.isLive()) {
+      // The key must not change while clients keep writing the id, or the page would never be
+      // logged.
+      conflicts.add(
+          Conflict.create(shardId, own, own.origins(), "a joining cluster wrote the document")
+              .withKey(Conflict.computeKey(offered.origins())));
+    }
   }
 
-  private static void putIfChanged(MergeWriter writer, DocumentRecord own, DocumentRecord result) {
-    if (!result.origins().equals(own.origins())) {
-      writer.putRecord(result);
-    }
+  private @Nullable Conflict putIfChanged(
+      MergeWriter writer, DocumentRecord own, DocumentRecord result) {
+    return result.origins().equals(own.origins())
+        ? null
+        : reportViolation(result, writer.putRecord(result));
+  }
+
+  /** The entry tells users that a query on the violating field does not find {@code stored}. */
+  private @Nullable Conflict reportViolation(DocumentRecord stored, @Nullable String violation) {
+    return violation == null
+        ? null
+        : Conflict.create(
+                shardId, stored, stored.origins(), "stored with an unindexed value: " + violation)
+            .withKey(Conflict.computeKey(stored));
   }
 }

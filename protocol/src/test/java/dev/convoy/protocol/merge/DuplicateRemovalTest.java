@@ -572,10 +572,13 @@ class DuplicateRemovalTest implements MergeHost {
       ShardId shardId, long term, Function<MergeWriter, T> step, Callback<T> next) {
     Map<String, DocumentRecord> records = getGeneration(shardId.indexUuid()).records;
     InvocationHandler handler =
-        (_, _, arguments) ->
-            arguments[0] instanceof DocumentRecord record
-                ? records.put(record.id(), record)
-                : records.get(arguments[0]);
+        (_, _, arguments) -> {
+          if (arguments[0] instanceof DocumentRecord record) {
+            records.put(record.id(), record);
+            return null;
+          }
+          return records.get(arguments[0]);
+        };
     T result =
         step.apply(
             (MergeWriter)

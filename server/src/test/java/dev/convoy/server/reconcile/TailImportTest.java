@@ -56,6 +56,7 @@ class TailImportTest extends ThreeRegionTestCase {
     east.importTail(home);
 
     expectedSources.put("number", "{'weight':'5'}");
+    expectedSources.put("word", "{'weight':'heavy'}");
     assertContents(east);
     assertThat(east.listConflicts()).containsExactly("word{'weight':'heavy'}");
     try (ShardSnapshot snapshot = east.index.acquireSnapshot()) {
