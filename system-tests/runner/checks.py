@@ -6,7 +6,7 @@ import sys
 import tempfile
 from typing import Callable
 
-from .build import MAVEN_COMMAND, MAVEN_ENVIRONMENT, list_modules
+from .build import MAVEN_COMMAND, MAVEN_ENVIRONMENT
 from .jobs import QUICK_SUBSET_PATH, Job, JobContext, Result, Selection, Status, read_quick_subset
 from .paths import ROOT_DIRECTORY, TARGET_DIRECTORY
 from .scripts import list_bugs, list_inconsistencies
@@ -36,11 +36,10 @@ class CompilerJob(CommandJob):
     def run(self, context: JobContext) -> list[Result]:
         with tempfile.TemporaryDirectory(dir=TARGET_DIRECTORY, prefix="lint-") as directory_name:
             directory = pathlib.Path(directory_name)
-            for name in ("mvnw", "pom.xml"):
-                shutil.copy(ROOT_DIRECTORY / name, directory)
-            for source in (ROOT_DIRECTORY / ".mvn", *list_modules()):
-                shutil.copytree(source, directory / source.name, ignore=lambda parent, _: ["target"] if parent == str(source) else [],
-                                symlinks=True)
+            for path in (path for pattern in ("mvnw", ".mvn", "pom.xml", "*/pom.xml", "*/src") for path in ROOT_DIRECTORY.glob(pattern)):
+                destination = directory / path.relative_to(ROOT_DIRECTORY)
+                destination.parent.mkdir(exist_ok=True)
+                (shutil.copytree if path.is_dir() else shutil.copy)(path, destination)
             return self.run_command(context, directory)
 
 
