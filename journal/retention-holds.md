@@ -35,3 +35,6 @@ no later pair of catalogs differs in it.
 `RetentionChecker.checkNoDeletionStarts` has no exemption: a step without a user's command shortens no retention. `checkHolds` requires that exactly the documented requests release a hold.
 The first version passed 20,000 seeds of `--catalogs`, and failed three of 20,000 with `--local`. In those, the other cluster had deleted the stream, so its marks covered generations that
 its users no longer had. A tombstone now makes an index count as unknown. Then those 20,000 passed.
+
+Of 40,000 further seeds, one found [hold-2](bugs/hold-2-override-undoes-longer-policy.md). Seed 92001220 of the default mode, at 228c767e, was an error of the checker. A stream had lost its template, so its
+next generation inherited the hold, and the checker took that for a template's unlimited retention. It now compares with the held policy. The inheritance stays, because the write index is then the only record of the policy.

@@ -544,7 +544,9 @@ final class RetentionChecker {
       return;
     }
     IndexInfo successor = getWriteIndex(next, stream.getName());
-    long nextMillis = getRetentionMillis(next, successor);
+    // Without a template, the successor inherits a hold, which no template has asked for.
+    long nextMillis =
+        getRetentionMillis(next, getPolicyName(next, successor).replace(HOLD_PREFIX, ""));
     IndexInfo writeIndex = getWriteIndex(after, stream.getName());
     int serial = getTemplateSerial(next, stream.getName());
     for (long uuid : stream.getIndexUuidsList()) {

@@ -60,7 +60,8 @@ final class MergedRetention {
             transaction,
             index ->
                 mayLackDespiteMarks(source, transaction.getState(), index)
-                    || !CatalogMarks.coversTarget(getMarks(source), index));
+                    || !CatalogMarks.coversTarget(getMarks(source), index)
+                    || hasOverride(transaction.getState(), index.getStream()));
   }
 
   /**
@@ -70,6 +71,12 @@ final class MergedRetention {
   static boolean mayLackDespiteMarks(ClusterState source, ClusterState merged, IndexInfo index) {
     return source.cluster().getCatalog().getPartial()
         || PendingDeletions.findTombstone(merged, index).isPresent();
+  }
+
+  /** An override keeps what one cluster had at the time of a merge, and is no user's choice. */
+  private static boolean hasOverride(ClusterState state, String stream) {
+    IndexTemplate template = IndexTemplate.findMatching(state, stream);
+    return template != null && template.priority() == Long.MAX_VALUE;
   }
 
   /** Protects the future indices of what the leader has adopted since {@code before}. */

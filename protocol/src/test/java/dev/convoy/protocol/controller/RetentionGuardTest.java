@@ -609,6 +609,24 @@ class RetentionGuardTest extends TwoClusterTestCase {
     assertThat(listHours(east, "events-new")).startsWith(HELD).endsWith(2 * LONG);
   }
 
+  @Test
+  void overrideOfAnotherMergeDoesNotUndoALongerPolicy() {
+    createStreamAndFollow("long");
+    putStreamPolicy(home, "long-local-7", LONG);
+    home.putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        "events-0-local-7",
+        "{'index_patterns':'events-0','priority':%d,'data_stream':{},".formatted(Long.MAX_VALUE)
+            + "'template':{'settings':{'lifecycle.name':'long-local-7'}}}");
+    east.promote(2);
+    putStreamPolicy(east, "long", 2 * LONG);
+
+    mergeReport(east, home);
+    east.rollOver("events-0");
+
+    assertThat(listHours(east, "events-0")).endsWith(2 * LONG);
+  }
+
   /** Runs both steps of a report of {@code member}. */
   private static void mergeReport(ControllerFixture leader, ControllerFixture member) {
     var marks = leader.getState().cluster().getCatalog().getSeenVersionsMap();
