@@ -165,6 +165,7 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     east.promote(2);
     if (isMirrored) {
       exchangeCatalogs(east, home);
+      recoverTailOfHome();
     }
     east.deleteIndex("orders");
     assertThat(east.getState().listDeletedIndices()).hasSize(1);
@@ -199,6 +200,20 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     assertRetained();
     assertThat(home.getState().shards().values())
         .allMatch(shard -> shard.getTailSourcesCount() == 0);
+  }
+
+  @Test
+  void unfollowedIndexIsNotDeletedWhileAnotherCopyIsBeingMergedIntoIt() {
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    east.update(transaction -> Members.updateMember(transaction, "home", member -> member));
+    promoteEastAndMerge();
+
+    assertThatThrownBy(() -> east.deleteIndex("orders"))
+        .hasMessageContaining("until the copy of cluster [home] is merged");
+
+    recoverTailOfHome();
+    east.deleteIndex("orders");
+    assertThat(east.getState().findIndex(uuid)).isNull();
   }
 
   @Test
@@ -249,6 +264,13 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     IndexInfo successor = home.getIndex("orders");
     assertThat(home.getState().indices()).containsOnlyKeys(successor.getUuid());
     assertThat(PendingDeletions.findTombstone(home.getState(), successor)).isEmpty();
+  }
+
+  private void recoverTailOfHome() {
+    long round = MemberReports.getRound(east.getState().cluster(), "home");
+    east.report(
+        east.getShard("orders"),
+        ShardReport.newBuilder().setTailRecovered("home").setReportRound(round));
   }
 
   private void assertRetained() {
