@@ -128,6 +128,15 @@ final class DocumentChecker {
     }
   }
 
+  boolean hasCommittedDelete(World world, String id, Origin origin) {
+    return writesById.getOrDefault(id, List.of()).stream()
+        .anyMatch(
+            write ->
+                write.isDelete()
+                    && write.operation.origin.equals(origin)
+                    && world.histories.isCommitted(write.shardId, write.log));
+  }
+
   /** Requires a duplicate's counterpart in another generation to be in two regions. */
   void checkRemoval(ShardId shardId, String id) {
     List<String> regions =

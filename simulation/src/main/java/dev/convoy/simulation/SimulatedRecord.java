@@ -201,9 +201,46 @@ final class SimulatedRecord implements MergeWriter {
               WriteItem.Type.INDEX, record.id(), base, source, false, /* isReplay= */ false));
     }
     recordReorderedOperation(record);
+    recordReorderedEventDelete(record);
     changes.put(record.id(), record);
     operationCount++;
     return null;
+  }
+
+  /** A join repeats a restored leader's delete of an event at the forgotten version's origin. */
+  private void recordReorderedEventDelete(DocumentRecord record) {
+    DocumentRecord current = findRecord(record.id());
+    Origin origin = record.origins().base();
+    if (!index.getStream().isEmpty()
+        && Stream.of(current, record)
+            .noneMatch(version -> version.isLive() || version.origins().isRemoved())
+        && cluster
+            .getBoot()
+            .getIncarnationsList()
+            .contains(current.origins().base().branch().incarnation())
+        && origin.isAfter(current.origins().base())
+        && !world.documents.hasCommittedDelete(world, record.id(), origin)) {
+      checkReorder(current, origin);
+      operations.add(
+          new DocumentChecker.Operation(
+              WriteItem.Type.DELETE,
+              record.id(),
+              origin,
+              Json.MAPPER.createObjectNode(),
+              false,
+              /* isReplay= */ false));
+    }
+  }
+
+  private void checkReorder(DocumentRecord current, Origin origin) {
+    world.countEvent("writes ordered after a forgotten branch");
+    world.reorders.checkReorder(
+        cluster.getName(),
+        index,
+        current.id(),
+        current.origins().streamOrigins().toList(),
+        origin,
+        epoch -> world.exemptions.isConcurrentEpoch(epoch, cluster));
   }
 
   /** A join that gives a restored leader's write a new origin has logged that write again. */
@@ -213,15 +250,8 @@ final class SimulatedRecord implements MergeWriter {
         || joinBranches.contains(branch)) {
       return;
     }
-    world.countEvent("writes ordered after a forgotten branch");
     DocumentRecord current = findRecord(record.id());
-    world.reorders.checkReorder(
-        cluster.getName(),
-        index,
-        record.id(),
-        current.origins().streamOrigins().toList(),
-        origin,
-        epoch -> world.exemptions.isConcurrentEpoch(epoch, cluster));
+    checkReorder(current, origin);
     ObjectNode content =
         current.isLive()
             ? (ObjectNode) Json.MAPPER.readTree(current.source().toByteArray())
