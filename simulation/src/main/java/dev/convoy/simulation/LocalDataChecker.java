@@ -352,6 +352,8 @@ final class LocalDataChecker {
     // A group stores the documents of a follower's copy as new writes, and ignores its deletes.
     boolean mayBeOffered =
         getEntryEpoch(write) == Long.MAX_VALUE
+            // Its cluster offered the index to a group before it was promoted.
+            || state.indices().getOrDefault(write.index.getUuid(), index).getFromJoiner()
             || (Leadership.hasGroup(state.cluster())
                 && unfollowIdsByUuid.containsKey(write.index.getUuid()));
     for (Write other : writes) {
