@@ -3,6 +3,7 @@ package dev.convoy.system.cli;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import dev.convoy.cli.Main;
@@ -12,7 +13,9 @@ import dev.convoy.cli.local.TemporaryCluster;
 import dev.convoy.model.Json;
 import dev.convoy.system.fixture.MemberJvmOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,16 @@ class CommandLineTest {
       assertThat(
               Json.MAPPER.readTree(runLocal(0, "traffic")).required("cross_region_bytes").asLong())
           .isPositive();
+      runLocal(0, "pause", "east-0");
+      assertThatThrownBy(() -> east.withTimeout(Duration.ofSeconds(1)).get("/"))
+          .isInstanceOf(UncheckedIOException.class);
+      runLocal(0, "resume", "east-0");
+      runLocal(0, "partition", "home", "east", "--one-way");
+      home.put("/parcels/_doc/2", "{}");
+      waitUntilAsserted(
+          () -> assertThat(east.send("GET", "/parcels/_doc/2", null).status()).isEqualTo(404));
+      runLocal(0, "heal");
+      waitUntilAsserted(() -> east.get("/parcels/_doc/2"));
       assertThat(runLocal(1, "pause", "north"))
           .contains("no node, store, zone or region is named [north]");
       assertThat(runLocal(1, "up", "--nodes", "2")).contains("--nodes 1");
