@@ -68,6 +68,8 @@ public final class ColdFile implements Closeable {
   }
 
   /**
+   * Returns the bytes from {@code start} to below {@code end}.
+   *
    * @throws CorruptDataException if the file ends before {@code end}, or a sector is unreadable
    * @throws IOException if the file is unavailable, which says nothing about its bytes
    */
