@@ -24,7 +24,7 @@ def check_versions(cluster):
     put_documents(east, "orders", [0], "east")
     put_documents(west, "orders", [100], "west")
     if not IS_CONTROL:
-        call_api(home, "DELETE", "/orders")
+        call_api(home, "DELETE", "/orders?purge=true")
         wait_until(lambda: not call_api(home, "GET", "/_erasure")["pending"], 60, "home has erased its copies")
     call_api(home, "PUT", "/_failover/group", {"clusters": list(REGIONS)})
     refusals = []

@@ -29,6 +29,7 @@ def check_documents(cluster):
     put_documents(home, "orders", [50], "home")
     if not IS_CONTROL:
         cluster.run_command("partition", "home", "west")
+    call_api(home, "PUT", "/_cluster/settings", {"persistent": {"cluster.undelete.period": "0s"}})
     put_policy(home, "short", "1s")
     call_api(home, "PUT", "/orders/_settings", {"index.lifecycle.name": "short"})
     wait_until(lambda: send_request(home, "GET", "/orders")[0] == 404, 60, "home's policy deletes orders")

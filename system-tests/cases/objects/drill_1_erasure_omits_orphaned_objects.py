@@ -37,7 +37,7 @@ def run_steps(cluster):
     wait_until(lambda: count_documents(east, "people")[1] == 1, 60, "east has the document")
     wait_until(lambda: send_request(east, "POST", "/people/_flush") and count_objects_with_secret(cluster), 60, "east stores the document")
     cluster.run_command("kill", "east-0")
-    call_api(home, "DELETE", "/people")
+    call_api(home, "DELETE", "/people?purge=true")
     if not IS_CONTROL:
         cluster.restore_data("east")
     cluster.run_command("start", "east-0")

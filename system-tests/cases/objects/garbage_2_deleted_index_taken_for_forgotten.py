@@ -47,7 +47,7 @@ def check_erasure(cluster):
     wait_until(is_erased, 90, "_erasure reports completion after the restore")
 
     proxy.handler = lambda request: create_error(503, "SlowDown") if request.operation == "DELETE" else proxy.forward_request(request)
-    call_api(port, "DELETE", "/people")
+    call_api(port, "DELETE", "/people?purge=true")
     cluster.run_command("kill", "home-0")
     proxy.handler = proxy.forward_request
     cluster.run_command("start", "home-0")

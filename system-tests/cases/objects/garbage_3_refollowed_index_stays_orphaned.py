@@ -54,7 +54,7 @@ def check_erasure(cluster):
     wait_until(is_erased, 90, "_erasure reports completion after the restore")
 
     proxy.handler = refuse_first_deletion
-    call_api(home, "DELETE", "/people")
+    call_api(home, "DELETE", "/people?purge=true")
     wait_until(has_refused.is_set, 90, "the first deletion")
     wait_until(lambda: is_erased() and not proxy.list_keys(b"second"), 30)
     keys = proxy.list_keys(b"second")

@@ -42,7 +42,7 @@ def run_steps(cluster):
     wait_for_green(port)
     call_api(port, "POST", "/orders/_flush")
     wait_until(proxy.list_keys, 30, "the store holds the commit")
-    call_api(port, "DELETE", "/orders")
+    call_api(port, "DELETE", "/orders?purge=true")
     os.kill(cluster.list_nodes("home-0")[0]["pid"], signal.SIGTERM)
     time.sleep(3)
     cluster.run_command("kill", "home-0")

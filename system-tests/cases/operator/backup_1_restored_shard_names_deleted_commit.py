@@ -44,7 +44,7 @@ def run_steps(deployment):
             store_events(port, "orders", [EVENT_COUNT])
             call_api(port, "POST", "/orders/_flush")
         else:
-            call_api(port, "DELETE", "/orders")
+            call_api(port, "DELETE", "/orders?purge=true")
         wait_until(lambda: objects_at_backup - list_shard_objects(), 20, "garbage collection deletes the commit of the backup")
 
     cluster.run_command("kill", "home-0")

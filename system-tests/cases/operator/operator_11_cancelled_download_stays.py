@@ -41,7 +41,7 @@ def run_steps(deployment):
     if not erase_document(port, "people", "erased"):
         return False, "_erasure still reports pending"
     files = find_secret()
-    call_api(port, "DELETE", "/people")
+    call_api(port, "DELETE", "/people?purge=true")
     wait_until(lambda: not find_secret(), 5)
     return bool(files), f"files with the deleted document at pending=false: {files}; 5 s after the index was deleted: {len(find_secret())}"
 

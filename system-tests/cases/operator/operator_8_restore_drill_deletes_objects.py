@@ -35,7 +35,7 @@ def run_steps(deployment):
     wait_until(lambda: drill.has_joined() or not drill.is_running(), 30)
     wait_until(lambda: is_writable(drill.port), 30, "the second node takes writes")
     send_request(drill.port, "POST", "/before/_flush")
-    send_request(drill.port, "DELETE", "/before")
+    send_request(drill.port, "DELETE", "/before?purge=true")
     wait_until(lambda: objects - list_objects(), 25)
     drill.stop()
     call_api(port, "POST", "/after/_flush")

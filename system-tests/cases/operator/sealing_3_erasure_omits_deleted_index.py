@@ -17,6 +17,7 @@ SECRET = "ZqKxVwJmRyTnPuLs"
 def run_steps(deployment):
     cluster = deployment.start_local_cluster(1, 1)
     port = cluster.get_port("home")
+    call_api(port, "PUT", "/_cluster/settings", {"persistent": {"cluster.undelete.period": "0s"}})
     call_api(port, "PUT", "/_ilm/policy/short", {"policy": {"phases": {
         "hot": {"actions": {"rollover": {"max_age": "1h"}}},
         "delete": {"min_age": "1d" if IS_CONTROL else "5s", "actions": {"delete": {}}}}}})

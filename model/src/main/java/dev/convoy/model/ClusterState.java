@@ -8,6 +8,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
 import java.util.SortedMap;
@@ -32,12 +33,14 @@ public record ClusterState(
     PSortedMap<String, Resource> resources,
     PSortedMap<String, CatalogChange> changes,
     PSortedMap<Long, DetachedIndex> detachedIndices,
+    PSortedMap<String, SnapshotRepository> repositories,
     CatalogSize catalogSize) {
 
   public static final ClusterState EMPTY =
       new ClusterState(
           0,
           ClusterInfo.getDefaultInstance(),
+          TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
@@ -108,6 +111,11 @@ public record ClusterState(
             delta.getRemovedDetachedIndicesList(),
             delta.getDetachedIndicesList(),
             detached -> detached.getIndex().getUuid()),
+        update(
+            repositories,
+            delta.getRemovedRepositoriesList(),
+            delta.getRepositoriesList(),
+            SnapshotRepository::getName),
         size);
   }
 
@@ -123,6 +131,7 @@ public record ClusterState(
         .addAllResources(resources.values())
         .addAllChanges(changes.values())
         .addAllDetachedIndices(detachedIndices.values())
+        .addAllRepositories(repositories.values())
         .build();
   }
 

@@ -11,6 +11,7 @@ public enum ErrorCode {
   INVALID_ALIAS_NAME(400, "invalid_alias_name_exception"),
   INVALID_INDEX_NAME(400, "invalid_index_name_exception"),
   INVALID_INDEX_TEMPLATE(400, "invalid_index_template_exception"),
+  INVALID_SNAPSHOT_NAME(400, "invalid_snapshot_name_exception"),
   JSON_PARSE(400, "json_parse_exception"),
   MAPPER_PARSING(400, "mapper_parsing_exception"),
   PARSE(400, "parse_exception"),
@@ -55,6 +56,7 @@ public enum ErrorCode {
   INTERNAL(500, "internal_server_error"),
 
   CATALOG_NOT_READY(503, "catalog_not_ready_exception"),
+  CONCURRENT_SNAPSHOT(503, "concurrent_snapshot_execution_exception"),
   CONTROLLER_NOT_DISCOVERED(503, "cluster_manager_not_discovered_exception"),
   CREDENTIALS_NOT_LOADED(503, "master_not_discovered_exception"),
   /**
@@ -69,6 +71,7 @@ public enum ErrorCode {
   NO_WRITABLE_LEADER(503, "no_writable_leader_exception"),
   PROMOTION_FAILED(503, "promotion_failed_exception"),
   RAFT_FAILURE(503, "raft_exception"),
+  REPOSITORY(503, "repository_exception"),
   SEARCH_CANCELLED(503, "task_cancelled_exception"),
   SHARD_UNAVAILABLE(503, "unavailable_shards_exception"),
   STALE_COPY(503, "stale_follower_exception"),

@@ -41,6 +41,7 @@ import dev.convoy.server.search.SearchModule;
 import dev.convoy.server.security.SecurityModule;
 import dev.convoy.server.shard.DataNode;
 import dev.convoy.server.shard.DiskIdentity;
+import dev.convoy.server.snapshot.SnapshotModule;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.RecoveryProgress;
 import dev.convoy.server.store.StoreModule;
@@ -190,6 +191,17 @@ public final class Node implements Closeable {
     new MaintenanceEndpoints(metadata).registerRoutes(router);
     new RepairEndpoint(metadata).registerRoutes(router);
     admin.registerRoutes(router);
+    SnapshotModule snapshots =
+        addComponent(
+            new SnapshotModule(
+                config,
+                metadata,
+                shards,
+                store.getCommitStore(),
+                admin.createPrimaryClient(),
+                executors,
+                monitor));
+    admin.registerSnapshotRoutes(router, snapshots.getClients());
     addComponent(new LifecycleModule(config, transport, metadata, monitor, executors))
         .registerRoutes(router);
     new ControllerEndpoints(metadata, metadata.getControllerAdministration())

@@ -163,10 +163,20 @@ final class UndeleteChecker {
       for (int shard = 0; shard < detached.getShardsCount(); shard++) {
         var shardId = new ShardId(detached.getIndex().getUuid(), shard);
         HighWaterMarks marks = UploadPlan.parseMarks(detached.getShards(shard).getCommit());
+        // The catalog's rules decide about the tail of an earlier leader that deleted the index
+        // too.
+        long voidedEpoch =
+            deletions.stream()
+                .filter(
+                    deletion ->
+                        deletion.index.getUuid() == shardId.indexUuid() && deletion.epoch < epoch)
+                .mapToLong(Deletion::epoch)
+                .max()
+                .orElse(0);
         Stream.concat(
                 Stream.of(world.histories.getRestoredPrefix(shardId)),
                 streamCommittedWrites(shardId))
-            .filter(write -> write.branch.epoch() <= epoch)
+            .filter(write -> write.branch.epoch() > voidedEpoch && write.branch.epoch() <= epoch)
             .forEach(
                 write ->
                     Invariant.SNAPSHOTS_ARE_COMPLETE.check(

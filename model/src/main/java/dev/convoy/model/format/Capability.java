@@ -10,7 +10,7 @@ public enum Capability {
   /** Placements have a {@code created_version}, which their copies record in the log. */
   PLACEMENT_VERSIONS(FeatureLevel.CAPABILITIES),
 
-  /** Detached indices in the cluster state, and restored indices with a {@code source_uuid}. */
+  /** Detached indices and snapshot repositories in the cluster state, and restored indices. */
   RESTORES(FeatureLevel.CAPABILITIES),
   /** A leader retains the copies of deleted backing, merged and formerly local indices too. */
   RETAINED_TAILS(FeatureLevel.CAPABILITIES),

@@ -20,6 +20,7 @@ public final class ChangedKeys {
   private final Set<Resource> resources = new LinkedHashSet<>();
   private final Set<String> changes = new LinkedHashSet<>();
   private final Set<Long> detachedIndices = new LinkedHashSet<>();
+  private final Set<String> repositories = new LinkedHashSet<>();
   private final boolean includesUnchanged;
 
   /**
@@ -59,6 +60,8 @@ public final class ChangedKeys {
     delta.getResourcesList().forEach(resource -> resources.add(Resources.toKey(resource)));
     changes.addAll(delta.getRemovedChangesList());
     delta.getChangesList().forEach(change -> changes.add(change.getKey()));
+    repositories.addAll(delta.getRemovedRepositoriesList());
+    delta.getRepositoriesList().forEach(repository -> repositories.add(repository.getName()));
     detachedIndices.addAll(delta.getRemovedDetachedIndicesList());
     delta
         .getDetachedIndicesList()
@@ -109,6 +112,12 @@ public final class ChangedKeys {
         target.detachedIndices()::get,
         delta::addDetachedIndices,
         delta::addRemovedDetachedIndices);
+    compareValues(
+        repositories,
+        base.repositories()::get,
+        target.repositories()::get,
+        delta::addRepositories,
+        delta::addRemovedRepositories);
     return delta.build();
   }
 

@@ -141,6 +141,7 @@ public final class Controller {
     update(nowMillis, rebalancer::rebalanceIfDue);
     lifecycle.runIfDue(transaction, nowMillis);
     update(nowMillis, retention::deleteExpiredIndices);
+    update(nowMillis, RepositoryOperations::advanceOperations);
     update(nowMillis, restores::advanceIfDue);
     update(nowMillis, deletedIndices::removeExpiredIfDue);
     update(nowMillis, retainedDeletions::releaseIfDue);
@@ -214,7 +215,7 @@ public final class Controller {
           MetadataRollbacks.recordOrphans(transaction, command.getRecordOrphanedIndices());
       case ACCEPT_METADATA_ROLLBACK -> MetadataRollbacks.acceptRollback(transaction);
       case ACCEPT_LOSS -> TailSources.acceptLoss(transaction);
-      case SNAPSHOT -> Restores.applyCommand(transaction, command.getSnapshot());
+      case SNAPSHOT -> SnapshotCommands.apply(transaction, command.getSnapshot(), result);
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");
     }
     if (catalogBudget.isExceeded(command, getState())) {

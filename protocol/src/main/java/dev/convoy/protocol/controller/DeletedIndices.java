@@ -134,11 +134,7 @@ final class DeletedIndices {
             .setIndexCount(indices.size());
     StreamInfo stream = state.streams().get(indices.getFirst().getStream());
     if (stream != null) {
-      common
-          .getStreamBuilder()
-          .setName(target)
-          .setTemplate(stream.getTemplate())
-          .setGeneration(stream.getGeneration());
+      common.setStream(DeletedSnapshot.describeStream(stream));
     }
     state.listResources(Resource.Kind.ALIAS).stream()
         .filter(alias -> Aliases.listTargets(alias).contains(target))

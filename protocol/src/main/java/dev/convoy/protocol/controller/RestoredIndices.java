@@ -10,6 +10,7 @@ import dev.convoy.model.proto.RetryWindowInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.UploadPlan;
 import java.util.LinkedHashMap;
@@ -118,10 +119,21 @@ final class RestoredIndices {
     return index.setCreatedByRecovery(source.getCreatedByRecovery()).build();
   }
 
-  private static long findMaxIncarnation(ClusterInfo cluster, Restore restore) {
+  /** Returns the latest epoch of a snapshot from a repository, and 0 for one of this cluster's. */
+  static long findMaxEpoch(Restore restore) {
+    return restore.getRepository().equals(DeletedSnapshot.REPOSITORY)
+        ? 0
+        : streamBranches(restore).mapToLong(Branch::epoch).max().orElse(0);
+  }
+
+  private static Stream<Branch> streamBranches(Restore restore) {
     return restore
         .streamShards()
-        .flatMap(shard -> UploadPlan.parseMarks(shard.getCommit()).getEnds().keySet().stream())
+        .flatMap(shard -> UploadPlan.parseMarks(shard.getCommit()).getEnds().keySet().stream());
+  }
+
+  private static long findMaxIncarnation(ClusterInfo cluster, Restore restore) {
+    return streamBranches(restore)
         .filter(branch -> branch.epoch() == cluster.getEpoch())
         .mapToLong(Branch::incarnation)
         .max()

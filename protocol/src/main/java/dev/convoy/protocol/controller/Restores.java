@@ -3,13 +3,16 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.FailRestore;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RestoredCommits;
-import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.model.proto.StartRestore;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.protocol.snapshot.Restore;
+import dev.convoy.protocol.snapshot.StoredSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,32 +30,16 @@ final class Restores {
   static final Duration FAILURE_RETENTION = Duration.ofHours(1);
 
   /** Counts the running and the failed restores. The oldest failure makes room for a new one. */
-  static final int MAX_RESTORE_COUNT = 1_000;
+  static final int MAX_RESTORE_COUNT = 10_000;
 
   private static final long CHECK_INTERVAL_MILLIS = 200;
 
   private final Interval checkInterval = new Interval(CHECK_INTERVAL_MILLIS);
 
-  static void applyCommand(Transaction transaction, SnapshotCommand command) {
-    switch (command.getKindCase()) {
-      case RECORD_FINAL_ENDS ->
-          DeletedIndices.recordFinalEnds(transaction, command.getRecordFinalEnds());
-      case PURGE_SNAPSHOT -> DeletedIndices.purgeSnapshot(transaction, command.getPurgeSnapshot());
-      case START_RESTORE -> startRestore(transaction, command.getStartRestore());
-      case RECORD_RESTORED_COMMITS ->
-          command
-              .getRecordRestoredCommits()
-              .getShardsList()
-              .forEach(shard -> recordCommit(transaction, shard));
-      case FAIL_RESTORE -> {
-        Restore restore =
-            Restore.listRestores(transaction.getState()).get(command.getFailRestore().getId());
-        if (restore != null && restore.isRunning()) {
-          recordFailure(transaction, restore, command.getFailRestore().getReason());
-        }
-      }
-      case KIND_NOT_SET ->
-          throw ConvoyException.illegalArgument("the snapshot command has no known kind");
+  static void failRestore(Transaction transaction, FailRestore request) {
+    Restore restore = Restore.listRestores(transaction.getState()).get(request.getId());
+    if (restore != null && restore.isRunning()) {
+      recordFailure(transaction, restore, request.getReason());
     }
   }
 
@@ -80,6 +67,12 @@ final class Restores {
   private static void advanceRestore(Transaction transaction, Restore restore) {
     checkLeader(transaction, restore.getTargetName());
     restore.indices().forEach(target -> checkSource(transaction.getState(), target));
+    long sourceEpoch = RestoredIndices.findMaxEpoch(restore);
+    if (sourceEpoch > transaction.getCluster().getEpoch()) {
+      // Later writes must order after the restored ones. This leader then succeeds itself.
+      Leadership.resign(transaction, sourceEpoch);
+      return;
+    }
     if (!transaction.isCatalogBlocked()
         && restore.streamShards().allMatch(DetachedIndex.Shard::getIsFinal)) {
       checkTarget(transaction, restore);
@@ -87,23 +80,19 @@ final class Restores {
     }
   }
 
-  private static void startRestore(Transaction transaction, StartRestore request) {
+  static void startRestore(Transaction transaction, StartRestore request) {
     ClusterState state = transaction.getState();
     Map<Long, Restore> restores = Restore.listRestores(state);
     if (restores.containsKey(request.getId())) {
       return;
     }
-    DeletedSnapshot snapshot = DeletedSnapshot.resolveName(state, request.getSnapshot());
+    List<DetachedIndex> sources =
+        request.getRepository().isEmpty()
+            ? listDeletedSources(state, request)
+            : listStoredSources(transaction, request);
     checkLeader(transaction, request.getTarget());
-    DeletedSnapshot.State snapshotState = snapshot.getState(state);
-    if (snapshotState != DeletedSnapshot.State.SUCCESS && !request.getAllowsPartial()) {
-      throw snapshotState == DeletedSnapshot.State.PARTIAL
-          ? createRestoreError(
-              "snapshot [%s] may lack acknowledged writes; set [partial] to restore it"
-                  .formatted(snapshot.getName()))
-          : ConvoyException.shardUnavailable(
-              "the last writes of snapshot [%s] are not in the object store yet; retry, or set [partial]"
-                  .formatted(snapshot.getName()));
+    if (!sources.getFirst().getStream().getName().equals(request.getTarget())) {
+      ConflictStreamName.checkUnreserved(request.getTarget());
     }
     if (restores.values().stream()
         .anyMatch(
@@ -124,11 +113,37 @@ final class Restores {
                           MAX_RESTORE_COUNT + " restores are already running")));
     }
     List<DetachedIndex> targets = new ArrayList<>();
-    for (DetachedIndex source : snapshot.indices()) {
+    for (DetachedIndex source : sources) {
       targets.add(createTarget(transaction, request, source));
       transaction.putDetachedIndex(targets.getLast());
     }
     checkTarget(transaction, new Restore(targets));
+  }
+
+  private static List<DetachedIndex> listDeletedSources(ClusterState state, StartRestore request) {
+    DeletedSnapshot snapshot = DeletedSnapshot.resolveName(state, request.getSnapshot());
+    DeletedSnapshot.State snapshotState = snapshot.getState(state);
+    if (snapshotState != DeletedSnapshot.State.SUCCESS && !request.getAllowsPartial()) {
+      throw snapshotState == DeletedSnapshot.State.PARTIAL
+          ? DeletedSnapshot.createPartialError(snapshot.getName())
+          : ConvoyException.shardUnavailable(
+              "the last writes of snapshot [%s] are not in the object store yet; retry, or set [partial]"
+                  .formatted(snapshot.getName()));
+    }
+    return snapshot.indices();
+  }
+
+  private static List<DetachedIndex> listStoredSources(
+      Transaction transaction, StartRestore request) {
+    var _ = Repositories.getRepository(transaction.getState(), request.getRepository());
+    int level = FeatureLevel.getActiveNumber(transaction.getCluster());
+    if (request.getSourceCluster().getFeatureLevel() > level) {
+      throw createRestoreError(
+          "snapshot [%s] needs feature level %d, but this cluster has %d"
+              .formatted(
+                  request.getSnapshot(), request.getSourceCluster().getFeatureLevel(), level));
+    }
+    return StoredSnapshot.expandMappings(request.getSourcesList());
   }
 
   private static DetachedIndex createTarget(
@@ -139,7 +154,10 @@ final class Restores {
     target
         .getRestoreBuilder()
         .setId(request.getId())
-        .setRepository(DeletedSnapshot.REPOSITORY)
+        .setRepository(
+            request.getRepository().isEmpty()
+                ? DeletedSnapshot.REPOSITORY
+                : request.getRepository())
         .setSnapshotIndexUuid(index.getUuid())
         .setGeneration(transaction.getPendingVersion());
     target
@@ -158,10 +176,17 @@ final class Restores {
     } else {
       renamed.setName(request.getTarget());
     }
+    if (!request.getRepository().isEmpty()) {
+      target.setIndex(
+          IndexAges.convertTimes(
+              transaction,
+              request.getSourceCluster(),
+              LocalSettings.removeOverrides(renamed.build())));
+    }
     return (request.getIncludesAliases() ? target : target.clearAliases()).build();
   }
 
-  private static void recordCommit(Transaction transaction, RestoredCommits.Shard report) {
+  static void recordCommit(Transaction transaction, RestoredCommits.Shard report) {
     DetachedIndex target =
         transaction.getState().detachedIndices().get(report.getKey().getIndexUuid());
     int shard = report.getKey().getShard();
@@ -184,6 +209,10 @@ final class Restores {
 
   /** A purge must not be undone by a restore that has already copied the objects. */
   private static void checkSource(ClusterState state, DetachedIndex target) {
+    if (!target.getRestore().getRepository().equals(DeletedSnapshot.REPOSITORY)) {
+      var _ = Repositories.getRepository(state, target.getRestore().getRepository());
+      return;
+    }
     DetachedIndex source = state.detachedIndices().get(target.getRestore().getSnapshotIndexUuid());
     if (source == null
         || !source.getSnapshot().equals(target.getSnapshot())
@@ -207,7 +236,7 @@ final class Restores {
               .formatted(name));
     }
     Indices.checkCreatable(transaction, name);
-    ConflictStreamName.checkUnreserved(name);
+
     for (String alias : restore.indices().getFirst().getAliasesList()) {
       if (alias.equals(name) || Names.isUsed(transaction.getState(), alias)) {
         throw createRestoreError(

@@ -15,6 +15,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -271,6 +272,16 @@ public final class Transaction {
     if (ClusterState.isVisible(index)) {
       removeOwnedChanges(ChangeKeys.forAlias("", index.getName()));
     }
+  }
+
+  void putRepository(SnapshotRepository repository) {
+    if (!repository.equals(state.repositories().get(repository.getName()))) {
+      applyStep(MetadataDelta.newBuilder().addRepositories(repository));
+    }
+  }
+
+  void removeRepository(String name) {
+    applyStep(MetadataDelta.newBuilder().addRemovedRepositories(name));
   }
 
   void putDetachedIndex(DetachedIndex detached) {

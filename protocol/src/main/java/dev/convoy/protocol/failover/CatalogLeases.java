@@ -62,7 +62,9 @@ public final class CatalogLeases {
           STORE ->
           false;
       case SNAPSHOT ->
-          command.getSnapshot().hasPurgeSnapshot() || command.getSnapshot().hasStartRestore();
+          !command.getSnapshot().hasRecordFinalEnds()
+              && !command.getSnapshot().hasRecordRestoredCommits()
+              && !command.getSnapshot().hasReportAttempt();
       case PUT_MAPPING -> !command.getPutMapping().getDynamic();
       case ROLLOVER -> !command.getRollover().getForRecovery();
       case BATCH ->

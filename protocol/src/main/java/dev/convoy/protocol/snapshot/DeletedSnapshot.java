@@ -8,6 +8,7 @@ import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.SnapshotCommand;
+import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -74,6 +75,21 @@ public record DeletedSnapshot(List<DetachedIndex> indices) {
         ErrorCode.SNAPSHOT_MISSING,
         "[%s:%s] is missing; only the cluster that led at a deletion has its snapshot"
             .formatted(REPOSITORY, name));
+  }
+
+  public static ConvoyException createPartialError(String name) {
+    return new ConvoyException(
+        ErrorCode.SNAPSHOT_RESTORE,
+        "snapshot [%s] may lack acknowledged writes; set [partial] to restore it".formatted(name));
+  }
+
+  /** Returns what a snapshot keeps of {@code stream}. */
+  public static StreamInfo describeStream(StreamInfo stream) {
+    return StreamInfo.newBuilder()
+        .setName(stream.getName())
+        .setTemplate(stream.getTemplate())
+        .setGeneration(stream.getGeneration())
+        .build();
   }
 
   /** Returns the name of a snapshot of {@code deletedName}, whose last index has {@code uuid}. */

@@ -29,7 +29,12 @@ public record Restore(List<DetachedIndex> indices) {
    * @param source the commit in the snapshot
    */
   public record CopyTask(
-      long restoreId, ShardId shardId, StoredCommit source, String directory, long generation) {
+      long restoreId,
+      String repository,
+      ShardId shardId,
+      StoredCommit source,
+      String directory,
+      long generation) {
     public ObjectKey createKey(String contentHash) {
       return new ObjectKey(directory, generation, contentHash);
     }
@@ -87,6 +92,7 @@ public record Restore(List<DetachedIndex> indices) {
           tasks.add(
               new CopyTask(
                   target.getRestore().getId(),
+                  target.getRestore().getRepository(),
                   shardId,
                   target.getShards(shard).getCommit(),
                   ObjectKey.formatShardDirectory(state.cluster(), shardId),
@@ -104,6 +110,10 @@ public record Restore(List<DetachedIndex> indices) {
 
   public long getId() {
     return indices.getFirst().getRestore().getId();
+  }
+
+  public String getRepository() {
+    return indices.getFirst().getRestore().getRepository();
   }
 
   public String getSnapshotName() {

@@ -101,6 +101,31 @@ public final class GarbageRules {
         .toList();
   }
 
+  /**
+   * Returns the garbage in one directory of a snapshot repository, whose objects {@code
+   * RepositoryRules} describes. Nothing is garbage beside a root that cannot be read.
+   *
+   * @param roots the manifests or root objects that the catalog of attempt {@code number} reaches
+   */
+  public static <E extends Exception> List<ObjectKey> listRepositoryGarbage(
+      long number,
+      Collection<ObjectKey> roots,
+      Collection<ObjectKey> candidates,
+      ManifestReader<E> manifests)
+      throws E {
+    Set<ObjectKey> reachable = new HashSet<>(roots);
+    for (ObjectKey root : roots) {
+      List<ObjectKey> chunks = manifests.findChunkKeys(root);
+      if (chunks == null) {
+        return List.of();
+      }
+      reachable.addAll(chunks);
+    }
+    return candidates.stream()
+        .filter(key -> key.generation() < number && !reachable.contains(key))
+        .toList();
+  }
+
   /** Returns the generation above which an object may belong to an unfinished upload. */
   public static long getMaxGarbageGeneration(ShardPlacement placement) {
     ObjectKey current = ObjectKey.tryParse(placement.getCommit().getManifestKey());

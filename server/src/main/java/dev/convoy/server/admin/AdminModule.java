@@ -9,12 +9,15 @@ import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.snapshot.PrimaryClient;
+import dev.convoy.server.snapshot.RepositoryClients;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The administration endpoints and the transport handlers behind them. */
 public final class AdminModule {
@@ -64,6 +67,27 @@ public final class AdminModule {
 
   public NodeMetrics getMetrics() {
     return metrics;
+  }
+
+  public PrimaryClient createPrimaryClient() {
+    return (operation, shardIds) ->
+        copies
+            .run(
+                operation, shardIds.stream().collect(Collectors.toMap(shardId -> shardId, _ -> 0L)))
+            .thenApply(
+                reports ->
+                    reports.stream()
+                        .filter(copy -> copy.role() == CopyReport.Role.PRIMARY)
+                        .collect(Collectors.toMap(CopyReport::shardId, CopyReport::status)));
+  }
+
+  public void registerSnapshotRoutes(Router router, RepositoryClients clients) {
+    var requests = new RepositoryRequests(metadata, clients, executors);
+    new RepositoryEndpoints(metadata, requests).registerRoutes(router);
+    new SnapshotEndpoints(metadata, requests).registerRoutes(router);
+    new RestoreEndpoints(
+            metadata, new HealthMonitor(metadata, copies, nodeStatistics, executors), requests)
+        .registerRoutes(router);
   }
 
   public void registerRoutes(Router router) {

@@ -69,6 +69,10 @@ final class ErasureReport {
         retainedShards.stream().anyMatch(ShardPlacement::hasCommit)
             || responses.stream().anyMatch(entry -> entry.getValue().getHasDeletedShardObjects());
     addSnapshots(report, state, _ -> true);
+    // Erasure never rewrites a repository, so these do not keep it pending.
+    state.repositories().values().stream()
+        .filter(repository -> repository.getSnapshotCount() > 0)
+        .forEach(repository -> report.withArrayProperty("repositories").add(repository.getName()));
     if (!nodes.isEmpty() || isStorePending) {
       ObjectNode deleted = report.put("pending", true).putObject("deleted_indices");
       nodes.forEach(deleted.put("object_store", isStorePending).putArray("nodes")::add);

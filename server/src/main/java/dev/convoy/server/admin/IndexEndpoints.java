@@ -47,7 +47,7 @@ final class IndexEndpoints {
         "DELETE",
         "/{target}",
         Privilege.ADMIN,
-        CatalogEndpoints.TARGET_PARAMETERS,
+        Route.addParameters(CatalogEndpoints.TARGET_PARAMETERS, Deletions.PURGE_PARAMETER),
         this::deleteIndices);
   }
 
@@ -96,12 +96,14 @@ final class IndexEndpoints {
       }
     }
     Map<String, IndexInfo> indices = state.indicesByName();
-    return CatalogEndpoints.submitCommands(
+    return Deletions.submitDeletions(
         metadata,
+        request,
         TargetResolver.resolveOwnNames(state, request, target, indices::containsKey).stream()
             .map(name -> Objects.requireNonNull(indices.get(name)).getUuid())
-            .map(uuid -> Command.newBuilder().setDeleteIndex(uuid))
-            .toList());
+            .toList(),
+        uuid -> uuid,
+        uuid -> Command.newBuilder().setDeleteIndex(uuid));
   }
 
   /** Validates the parameters that are otherwise read only after the new index has committed. */

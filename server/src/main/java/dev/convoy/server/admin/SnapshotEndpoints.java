@@ -1,267 +1,287 @@
 package dev.convoy.server.admin;
 
+import static dev.convoy.server.admin.RepositoryRequests.createCommand;
+
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.NameExpression;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.Command;
-import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.RepositoryOperation;
 import dev.convoy.model.proto.SnapshotCommand;
-import dev.convoy.model.proto.StartRestore;
+import dev.convoy.model.proto.SnapshotCreation;
+import dev.convoy.model.proto.SnapshotEntry;
+import dev.convoy.model.proto.SnapshotRemoval;
+import dev.convoy.model.proto.SnapshotRepository;
+import dev.convoy.model.proto.StartOperation;
 import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
-import dev.convoy.protocol.snapshot.Restore;
-import dev.convoy.server.admin.HealthMonitor.Assessment;
+import dev.convoy.protocol.snapshot.RepositoryRules;
+import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
-import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.CatalogEndpoints;
-import dev.convoy.server.rest.TargetResolver;
-import dev.convoy.server.snapshot.RestoreOptions;
+import dev.convoy.server.snapshot.RepositoryReader;
+import dev.convoy.server.snapshot.SnapshotBodies;
 import dev.convoy.server.snapshot.SnapshotViews;
-import java.time.Duration;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import tools.jackson.databind.node.ArrayNode;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Lists, restores and purges the snapshots of deleted streams and indices. */
+/** Creates, lists and deletes snapshots, in a repository or of deleted indices. */
 final class SnapshotEndpoints {
-  private static final String SNAPSHOT_PATH = "/_snapshot/{repository}/{snapshot}";
-
-  /** Bounds {@code wait_for_completion}, unless the request has a {@code timeout}. */
-  private static final Duration COMPLETION_TIMEOUT = Duration.ofHours(12);
+  static final String PATH = "/_snapshot/{repository}/{snapshot}";
 
   private final MetadataService metadata;
-  private final HealthMonitor health;
+  private final RepositoryRequests requests;
 
-  SnapshotEndpoints(MetadataService metadata, HealthMonitor health) {
+  SnapshotEndpoints(MetadataService metadata, RepositoryRequests requests) {
     this.metadata = metadata;
-    this.health = health;
+    this.requests = requests;
   }
 
   void registerRoutes(Router router) {
     Set<String> parameters = CatalogEndpoints.TIMEOUT_PARAMETERS;
-    router.addSynchronous("GET", SNAPSHOT_PATH, Privilege.ADMIN, parameters, this::getSnapshots);
-    router.add("DELETE", SNAPSHOT_PATH, Privilege.ADMIN, parameters, this::purgeSnapshots);
     router.addWithBody(
-        "POST",
-        SNAPSHOT_PATH + "/_restore",
+        "PUT|POST",
+        PATH,
         Privilege.ADMIN,
         Route.addParameters(parameters, "wait_for_completion"),
-        this::restoreSnapshot);
-    router.addSynchronous("GET", "/_restore", Privilege.ADMIN, parameters, this::getRestores);
-    router.add("DELETE", "/_restore/{id}", Privilege.ADMIN, parameters, this::cancelRestore);
+        this::createSnapshot);
+    router.add(
+        "GET",
+        PATH + "|" + PATH + "/_status",
+        Privilege.ADMIN,
+        Route.addParameters(parameters, "index_names"),
+        request ->
+            namesDeletedIndices(request) ? getDeletedSnapshots(request) : getSnapshots(request));
+    router.add("DELETE", PATH, Privilege.ADMIN, parameters, this::deleteSnapshots);
   }
 
-  private RestResponse getSnapshots(RestRequest request) {
-    ClusterState state = metadata.getState();
-    List<DeletedSnapshot> snapshots = selectSnapshots(state, request);
-    return RestResponse.generateJson(
-        request,
-        json -> {
-          json.writeStartObject();
-          json.writeArrayPropertyStart("snapshots");
-          snapshots.forEach(
-              snapshot -> json.writePOJO(SnapshotViews.describeSnapshot(state, snapshot)));
-          json.writeEndArray();
-          json.writeEndObject();
+  static boolean namesDeletedIndices(RestRequest request) {
+    return request.getParameter("repository").equals(DeletedSnapshot.REPOSITORY);
+  }
+
+  /** Two clusters can use one name, so a snapshot is also selected by its UUID. */
+  static List<SnapshotEntry> selectEntries(RestRequest request, List<SnapshotEntry> entries) {
+    return selectByName(
+        request, entries, entry -> List.of(entry.getName(), ShardId.formatUuid(entry.getId())));
+  }
+
+  private CompletableFuture<RestResponse> createSnapshot(RestRequest request) {
+    SnapshotRepository repository = requests.getRepository(request);
+    SnapshotCreation creation =
+        SnapshotBodies.parseCreation(request.getParameter("snapshot"), request.parseBody());
+    boolean waitsForCompletion = request.getBoolean("wait_for_completion", false);
+    var _ = request.getDuration("timeout", RepositoryRequests.COMPLETION_TIMEOUT);
+    StartOperation operation =
+        RepositoryRequests.describeOperation(repository).setCreation(creation).build();
+    CompletableFuture<CommandResult> start =
+        requests
+            .readRepository(
+                repository,
+                reader -> {
+                  RepositoryRules.checkNameIsFree(creation.getName(), reader.listSnapshots());
+                  return StoredSnapshot.selectIndices(metadata.getState(), creation);
+                })
+            .thenCompose(_ -> requests.startOperation(operation));
+    if (!waitsForCompletion) {
+      return start.thenApply(
+          _ -> RestResponse.ofJson(Json.MAPPER.createObjectNode().put("accepted", true)));
+    }
+    return start
+        .thenCompose(
+            _ ->
+                requests.waitForOperation(
+                    request, repository.getName(), operation.getId(), /* failsIfAbandoned= */ true))
+        .thenCompose(
+            _ ->
+                requests.readRepository(
+                    repository,
+                    reader -> {
+                      SnapshotEntry created =
+                          reader.listSnapshots().stream()
+                              .filter(entry -> entry.getId() == operation.getId())
+                              .findAny()
+                              .orElseThrow(() -> createMissingError(request, creation.getName()));
+                      return RestResponse.ofJson(
+                          Json.MAPPER
+                              .createObjectNode()
+                              .set(
+                                  "snapshot",
+                                  SnapshotViews.describeSnapshot(
+                                      repository.getName(),
+                                      created,
+                                      reader.readSnapshot(created))));
+                    }));
+  }
+
+  private CompletableFuture<RestResponse> getSnapshots(RestRequest request) {
+    SnapshotRepository repository = requests.getRepository(request);
+    boolean listsIndices = request.getBoolean("index_names", true);
+    return requests.readRepository(
+        repository,
+        reader -> {
+          List<SnapshotEntry> selected =
+              selectEntries(request, listWithRunning(repository, reader));
+          return formatList(
+              request,
+              selected.stream()
+                  .map(
+                      entry ->
+                          entry.getRootKey().isEmpty()
+                              ? SnapshotViews.describeCreation(repository)
+                              : describeStored(repository, entry, listsIndices ? reader : null)));
         });
   }
 
-  private CompletableFuture<RestResponse> purgeSnapshots(RestRequest request) {
+  /** A snapshot that cannot be read is listed with the reason, so that it can be deleted. */
+  private static ObjectNode describeStored(
+      SnapshotRepository repository, SnapshotEntry entry, @Nullable RepositoryReader reader) {
+    try {
+      return SnapshotViews.describeSnapshot(
+          repository.getName(), entry, reader == null ? null : reader.readSnapshot(entry));
+    } catch (IOException | CorruptDataException failure) {
+      return SnapshotViews.describeSnapshot(repository.getName(), entry, null)
+          .put("reason", "cannot be read: " + failure.getMessage());
+    }
+  }
+
+  private CompletableFuture<RestResponse> getDeletedSnapshots(RestRequest request) {
     ClusterState state = metadata.getState();
-    String expression = request.getParameter("snapshot");
+    return requests.runBlocking(
+        () ->
+            formatList(
+                request,
+                selectDeleted(state, request).stream()
+                    .map(snapshot -> SnapshotViews.describeSnapshot(state, snapshot))));
+  }
+
+  private CompletableFuture<RestResponse> deleteSnapshots(RestRequest request) {
+    ClusterState state = metadata.getState();
     if (!ClusterSettings.isWildcardDeletionAllowed(state.cluster())
-        && (expression.contains("*") || expression.equals("_all"))) {
+        && NameExpression.parse(request.getParameter("snapshot")).selectsByWildcard()) {
       throw ConvoyException.illegalArgument(
           "Wildcard expressions or all snapshots are not allowed while [action.destructive_requires_name] is true");
     }
-    return CatalogEndpoints.submitCommands(
-        metadata,
-        selectSnapshots(state, request).stream()
-            .map(
-                snapshot ->
-                    createCommand(
-                        SnapshotCommand.newBuilder().setPurgeSnapshot(snapshot.getName())))
-            .toList());
-  }
-
-  private CompletableFuture<RestResponse> restoreSnapshot(RestRequest request) {
-    checkRepository(request);
-    RestoreOptions options = RestoreOptions.parse(request.parseBody());
-    boolean waitsForCompletion = request.getBoolean("wait_for_completion", false);
-    Duration timeout = request.getDuration("timeout", COMPLETION_TIMEOUT);
-    DeletedSnapshot snapshot =
-        DeletedSnapshot.resolveName(metadata.getState(), request.getParameter("snapshot"));
-
-    if (!options.indices().selects(snapshot.getTargetName())) {
-      throw ConvoyException.illegalArgument(
-          "[indices] must select [%s], which is all that the snapshot holds"
-              .formatted(snapshot.getTargetName()));
+    if (namesDeletedIndices(request)) {
+      return CatalogEndpoints.submitCommands(
+          metadata,
+          selectDeleted(state, request).stream()
+              .map(
+                  snapshot ->
+                      createCommand(
+                          SnapshotCommand.newBuilder().setPurgeSnapshot(snapshot.getName())))
+              .toList());
     }
-    StartRestore start =
-        StartRestore.newBuilder()
-            .setId(ThreadLocalRandom.current().nextLong())
-            .setSnapshot(snapshot.getName())
-            .setTarget(options.renameTarget(snapshot.getTargetName()))
-            .setAllowsPartial(options.allowsPartial())
-            .setIncludesAliases(options.includesAliases())
-            .build();
-
-    return Deletions.waitForUploads(metadata, request, List.of(snapshot))
+    SnapshotRepository repository = requests.getRepository(request);
+    return requests
+        .readRepository(
+            repository, reader -> selectEntries(request, listWithRunning(repository, reader)))
         .thenCompose(
-            _ ->
-                metadata.submit(
-                    createCommand(SnapshotCommand.newBuilder().setStartRestore(start)).build()))
-        .thenCompose(
-            _ ->
-                waitsForCompletion
-                    ? waitForCompletion(request, start, timeout)
-                    : CompletableFuture.completedFuture(
-                        RestResponse.ofJson(
-                            Json.MAPPER
-                                .createObjectNode()
-                                .put("accepted", true)
-                                .put("id", ShardId.formatUuid(start.getId())))));
-  }
-
-  /** Completes once every node lists the result, and each of its shards has a started copy. */
-  private CompletableFuture<RestResponse> waitForCompletion(
-      RestRequest request, StartRestore start, Duration timeout) {
-    Restore restore = Restore.listRestores(metadata.getState()).get(start.getId());
-    long firstUuid = restore == null ? 0 : restore.indices().getFirst().getIndex().getUuid();
-    Supplier<ConvoyException> timeoutError =
-        () ->
-            new ConvoyException(
-                ErrorCode.REQUEST_TIMEOUT,
-                "the restore of [%s] continues after [timeout]".formatted(start.getTarget()));
-    // A stream or index that was deleted again at once ends the wait too.
-    Predicate<Assessment> isStarted =
-        assessment ->
-            assessment.total().status() != Health.Status.RED || assessment.isTargetMissing();
-    return CatalogBarrier.poll(
-            () -> isPublished(firstUuid), timeout, request.executor(), timeoutError)
-        .thenCompose(_ -> metadata.synchronizeState())
-        .thenCompose(
-            _ ->
-                health.waitUntil(
-                    () ->
-                        health.assessSelection(
-                            state ->
-                                TargetResolver.resolveIndices(state, request, start.getTarget())),
-                    isStarted,
-                    timeout.minusNanos(System.nanoTime() - request.receivedNanos())))
-        .thenApply(
-            assessment -> {
-              if (!isStarted.test(assessment)) {
-                throw timeoutError.get();
+            entries -> {
+              SnapshotRemoval.Builder removal = SnapshotRemoval.newBuilder();
+              for (SnapshotEntry entry : entries) {
+                if (!entry.getRootKey().isEmpty()
+                    && !entry
+                        .getRootKey()
+                        .startsWith(RepositoryRules.formatWriterDirectory(state.cluster()))) {
+                  throw ConvoyException.illegalArgument(
+                      "only the cluster that took snapshot [%s] can delete it. If that cluster [%s] is gone, delete all its objects under [%s]"
+                          .formatted(
+                              entry.getName(),
+                              entry.getClusterName(),
+                              RepositoryRules.formatPrefix(repository.getLocation())
+                                  + entry
+                                      .getRootKey()
+                                      .substring(0, entry.getRootKey().indexOf('/') + 1)));
+                }
+                removal.addSnapshotIds(entry.getId());
               }
-              ObjectNode response = Json.MAPPER.createObjectNode();
-              ObjectNode result =
-                  response.putObject("snapshot").put("snapshot", start.getSnapshot());
-              assessment.byIndex().keySet().forEach(result.putArray("indices")::add);
-              result
-                  .putObject("shards")
-                  .put("total", assessment.countShards())
-                  .put("failed", 0)
-                  .put("successful", assessment.countShards());
-              return RestResponse.ofJson(response);
+              return requests.runRemoval(request, repository, removal);
             });
   }
 
-  /** Fails with the reason of a failed restore. */
-  private boolean isPublished(long uuid) {
-    DetachedIndex target = metadata.getState().detachedIndices().get(uuid);
-    if (target != null && target.hasRestore() && !Restore.isRunning(target)) {
-      throw new ConvoyException(
-          ErrorCode.SNAPSHOT_RESTORE,
-          "the restore has failed and changed nothing: " + target.getRestore().getFailure());
+  /** The entry of a running snapshot has no root. */
+  private static List<SnapshotEntry> listWithRunning(
+      SnapshotRepository repository, RepositoryReader reader) throws IOException {
+    List<SnapshotEntry> entries = new ArrayList<>(reader.listSnapshots());
+    RepositoryOperation operation = repository.getOperation();
+    if (operation.hasCreation()) {
+      entries.removeIf(entry -> entry.getId() == operation.getId());
+      entries.add(
+          SnapshotEntry.newBuilder()
+              .setId(operation.getId())
+              .setName(operation.getCreation().getName())
+              .build());
     }
-    return target == null || !target.hasRestore();
-  }
-
-  private RestResponse getRestores(RestRequest request) {
-    ObjectNode response = Json.MAPPER.createObjectNode();
-    ArrayNode entries = response.putArray("restores");
-    Restore.listRestores(metadata.getState())
-        .values()
-        .forEach(restore -> entries.add(SnapshotViews.describeRestore(restore)));
-    return RestResponse.ofJson(response);
-  }
-
-  private CompletableFuture<RestResponse> cancelRestore(RestRequest request) {
-    String id = request.getParameter("id");
-    Restore restore =
-        Restore.listRestores(metadata.getState()).values().stream()
-            .filter(
-                candidate ->
-                    candidate.isRunning() && ShardId.formatUuid(candidate.getId()).equals(id))
-            .findAny()
-            .orElseThrow(() -> createMissingRestoreError(id));
-
-    return metadata
-        .submit(
-            createCommand(Restore.createFailureCommand(restore.getId(), "cancelled by a request"))
-                .build())
-        .thenApply(
-            _ -> {
-              if (!Restore.listRestores(metadata.getState()).containsKey(restore.getId())) {
-                throw createMissingRestoreError(id);
-              }
-              return RestResponse.ofAcknowledgement();
-            });
+    return entries;
   }
 
   /** A name selects a snapshot, or every snapshot of the stream or index that had this name. */
-  private static List<DeletedSnapshot> selectSnapshots(ClusterState state, RestRequest request) {
-    checkRepository(request);
-    NameExpression names = NameExpression.parse(request.getParameter("snapshot"));
-    List<DeletedSnapshot> selected =
+  private static List<DeletedSnapshot> selectDeleted(ClusterState state, RestRequest request) {
+    List<DeletedSnapshot> snapshots =
         DeletedSnapshot.listSnapshots(state).values().stream()
-            .filter(
-                snapshot ->
-                    names.selects(snapshot.getName()) || names.selects(snapshot.getDeletedName()))
             .sorted(
                 Comparator.comparingLong(
                     snapshot -> snapshot.indices().getFirst().getRunningMillis()))
             .toList();
-    for (String name : names.listConcreteNames()) {
-      if (selected.stream()
-          .noneMatch(
-              snapshot ->
-                  name.equals(snapshot.getName()) || name.equals(snapshot.getDeletedName()))) {
-        throw DeletedSnapshot.createMissingError(name);
+    return selectByName(
+        request, snapshots, snapshot -> List.of(snapshot.getName(), snapshot.getDeletedName()));
+  }
+
+  /** A wildcard applies only to a snapshot's first name. */
+  private static <T> List<T> selectByName(
+      RestRequest request, List<T> snapshots, Function<T, List<String>> listNames) {
+    NameExpression expression = NameExpression.parse(request.getParameter("snapshot"));
+    List<String> concreteNames = expression.listConcreteNames();
+    List<T> selected =
+        snapshots.stream()
+            .filter(
+                snapshot ->
+                    expression.selects(listNames.apply(snapshot).getFirst())
+                        || !Collections.disjoint(concreteNames, listNames.apply(snapshot)))
+            .toList();
+    for (String name : concreteNames) {
+      if (selected.stream().noneMatch(snapshot -> listNames.apply(snapshot).contains(name))) {
+        throw createMissingError(request, name);
       }
     }
     return selected;
   }
 
-  private static void checkRepository(RestRequest request) {
-    String name = request.getParameter("repository");
-    if (!name.equals(DeletedSnapshot.REPOSITORY)) {
-      throw new ConvoyException(
-          ErrorCode.REPOSITORY_MISSING,
-          "[%s] missing; the only repository is [%s]".formatted(name, DeletedSnapshot.REPOSITORY));
-    }
+  private static ConvoyException createMissingError(RestRequest request, String name) {
+    return namesDeletedIndices(request)
+        ? DeletedSnapshot.createMissingError(name)
+        : new ConvoyException(
+            ErrorCode.SNAPSHOT_MISSING,
+            "[%s:%s] is missing".formatted(request.getParameter("repository"), name));
   }
 
-  private static ConvoyException createMissingRestoreError(String id) {
-    return new ConvoyException(ErrorCode.RESOURCE_NOT_FOUND, "restore [" + id + "] is not running");
-  }
-
-  private static Command.Builder createCommand(SnapshotCommand.Builder command) {
-    return Command.newBuilder().setSnapshot(command);
+  private static RestResponse formatList(RestRequest request, Stream<ObjectNode> views) {
+    return RestResponse.generateJson(
+        request,
+        json -> {
+          json.writeStartObject();
+          json.writeArrayPropertyStart("snapshots");
+          views.forEach(json::writePOJO);
+          json.writeEndArray();
+          json.writeEndObject();
+        });
   }
 }

@@ -53,7 +53,11 @@ final class StreamEndpoints {
     Set<String> parameters = CatalogEndpoints.TIMEOUT_PARAMETERS;
     router.add("PUT", "/_data_stream/{target}", Privilege.ADMIN, parameters, this::createStream);
     router.add(
-        "DELETE", "/_data_stream/{target}", Privilege.ADMIN, parameters, this::deleteStreams);
+        "DELETE",
+        "/_data_stream/{target}",
+        Privilege.ADMIN,
+        Route.addParameters(parameters, Deletions.PURGE_PARAMETER),
+        this::deleteStreams);
     router.add(
         "GET",
         "/_data_stream|/_data_stream/{target}",
@@ -80,11 +84,12 @@ final class StreamEndpoints {
 
   private CompletableFuture<RestResponse> deleteStreams(RestRequest request) {
     TargetResolver.checkDeletionTarget(metadata.getState(), request);
-    return CatalogEndpoints.submitCommands(
+    return Deletions.submitDeletions(
         metadata,
-        TargetResolver.resolveStreams(metadata.getState(), request).stream()
-            .map(stream -> Command.newBuilder().setDeleteStream(stream.getName()))
-            .toList());
+        request,
+        TargetResolver.resolveStreams(metadata.getState(), request),
+        stream -> stream.getIndexUuidsList().getLast(),
+        stream -> Command.newBuilder().setDeleteStream(stream.getName()));
   }
 
   private CompletableFuture<RestResponse> getStreams(RestRequest request) {

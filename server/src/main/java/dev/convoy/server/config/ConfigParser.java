@@ -5,7 +5,10 @@ import dev.convoy.server.config.NodeConfig.Endpoint;
 import dev.convoy.server.config.NodeConfig.Limits;
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
 import dev.convoy.server.config.NodeConfig.Prices;
+import dev.convoy.storage.object.S3Credentials;
 import io.netty.util.NetUtil;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -106,10 +109,14 @@ public final class ConfigParser {
         readControllers(root),
         root.hasKey("socks_proxy") ? root.getAddress("socks_proxy", null) : null,
         root.hasKey("object_store")
-            ? root.readSection("object_store", ConfigParser::readObjectStore)
+            ? root.readSection("object_store", section -> readObjectStore(section, baseDirectory))
             : null,
         root.readSection(
-            "remote_stores", section -> section.readEntries(ConfigParser::readObjectStore)),
+            "remote_stores",
+            section -> section.readEntries(store -> readObjectStore(store, baseDirectory))),
+        root.readSection(
+            "snapshot_clients",
+            section -> section.readEntries(client -> readStoreClient(client, baseDirectory))),
         root.readSection(
             "security",
             section -> SecurityConfig.read(section, baseDirectory, List.of(http, transport))),
@@ -140,17 +147,59 @@ public final class ConfigParser {
     return controllers;
   }
 
-  private static ObjectStoreConfig readObjectStore(ConfigSection section) {
+  private static ObjectStoreConfig readObjectStore(ConfigSection section, Path baseDirectory) {
+    return readStoreClient(section, baseDirectory).withBucket(section.getString("bucket", null));
+  }
+
+  private static ObjectStoreConfig readStoreClient(ConfigSection section, Path baseDirectory) {
+    String endpoint = readUrl(section);
+    String region = section.getString("region", null);
+    return new ObjectStoreConfig(
+        endpoint,
+        region,
+        "",
+        section.hasKey("credentials")
+            ? section.readSection(
+                "credentials", source -> readCredentials(source, region, baseDirectory))
+            : new S3Credentials.Keys(
+                section.getString("access_key", null),
+                section.getString("secret_key", null),
+                section.getString("session_token", "")),
+        section.getBoolean("path_style", true));
+  }
+
+  private static S3Credentials readCredentials(
+      ConfigSection section, String region, Path baseDirectory) {
+    return switch (section.getString("provider", null)) {
+      case "profile" ->
+          new S3Credentials.Profile(
+              baseDirectory.resolve(section.getString("file", null)),
+              section.getString("profile", "default"));
+      case "web_identity" ->
+          new S3Credentials.WebIdentity(
+              URI.create(readUrl(section)),
+              region,
+              section.getString("role_arn", null),
+              baseDirectory.resolve(section.getString("token_file", null)));
+      case "container" -> new S3Credentials.Container(URI.create(readUrl(section)));
+      case "instance_profile" -> new S3Credentials.InstanceProfile(URI.create(readUrl(section)));
+      default ->
+          throw section.createError(
+              "provider", "must be profile, web_identity, container or instance_profile");
+    };
+  }
+
+  private static String readUrl(ConfigSection section) {
     String endpoint = section.getString("endpoint", null);
     if (!endpoint.matches("https?://[^\\s@]+")) {
       throw section.createError("endpoint", "must be an http or https URL without credentials");
     }
-    return new ObjectStoreConfig(
-        endpoint,
-        section.getString("region", null),
-        section.getString("bucket", null),
-        section.getString("access_key", null),
-        section.getString("secret_key", null));
+    try {
+      var _ = new URI(endpoint);
+    } catch (URISyntaxException malformed) {
+      throw section.createError("endpoint", "is no valid URL: " + malformed.getReason());
+    }
+    return endpoint;
   }
 
   private static Limits readLimits(ConfigSection section) {

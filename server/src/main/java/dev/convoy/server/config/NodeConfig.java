@@ -1,5 +1,6 @@
 package dev.convoy.server.config;
 
+import dev.convoy.storage.object.S3Credentials;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param controllers every controller of the cluster; this node is one if its name is listed
  * @param socksProxy {@code host:port} of a SOCKS5 proxy for outgoing transport connections
  * @param remoteStores the object stores of other clusters, by cluster name
+ * @param snapshotClients the servers of snapshot repositories, by client name and without a bucket
  */
 public record NodeConfig(
     String clusterName,
@@ -25,6 +27,7 @@ public record NodeConfig(
     @Nullable String socksProxy,
     @Nullable ObjectStoreConfig objectStore,
     Map<String, ObjectStoreConfig> remoteStores,
+    Map<String, ObjectStoreConfig> snapshotClients,
     SecurityConfig security,
     Limits limits,
     Prices prices) {
@@ -48,7 +51,11 @@ public record NodeConfig(
 
   /** An S3 bucket. */
   public record ObjectStoreConfig(
-      String endpoint, String region, String bucket, String accessKey, String secretKey) {
+      String endpoint, String region, String bucket, S3Credentials credentials, boolean pathStyle) {
+    public ObjectStoreConfig withBucket(String otherBucket) {
+      return new ObjectStoreConfig(endpoint, region, otherBucket, credentials, pathStyle);
+    }
+
     @Override
     public String toString() {
       return endpoint + "/" + bucket;

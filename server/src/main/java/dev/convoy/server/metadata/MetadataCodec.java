@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * that holds a {@link MetadataDelta} or a message around one. Version 1 repeats a mapping in every
  * index that has it. Version 2 replaces each repetition by a reference to the first occurrence.
  */
-final class MetadataCodec {
+public final class MetadataCodec {
   static final int INITIAL_VERSION = 1;
   private static final int REFERENCES_VERSION = 2;
   private static final VersionRange VERSIONS =
@@ -45,7 +45,7 @@ final class MetadataCodec {
   private MetadataCodec() {}
 
   /** Encodes {@code message} in the version that the feature level of {@code cluster} allows. */
-  static ByteString compress(Message message, ClusterInfo cluster) {
+  public static ByteString compress(Message message, ClusterInfo cluster) {
     boolean usesReferences = FeatureLevel.BRANCHES.isActive(cluster);
     Message content = usesReferences ? replaceRepeatedMappings(message) : message;
     ByteString.Output output = ByteString.newOutput();
@@ -72,7 +72,7 @@ final class MetadataCodec {
    *
    * @throws dev.convoy.model.format.UnsupportedFormatException if the version is unknown
    */
-  static <B extends Message.Builder> B decompress(ByteString bytes, B builder) {
+  public static <B extends Message.Builder> B decompress(ByteString bytes, B builder) {
     if (bytes.size() <= 1) {
       throw new CorruptDataException("corrupt metadata: the frame is missing");
     }

@@ -163,7 +163,8 @@ public final class MetadataNode implements MetadataService, Closeable {
         .setHttpAddress(config.http().advertisedAddress())
         .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
         .setRunsController(controller != null)
-        .setHoldsData(config.holdsData());
+        .setHoldsData(config.holdsData())
+        .setHasObjectStore(config.holdsData() && config.objectStore() != null);
     return sendUntilAdmitted(command.build(), this::recordRegistrationRefusal)
         .thenCompose(
             result -> {

@@ -6,7 +6,6 @@ import dev.convoy.server.rest.RequestBodies;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -16,7 +15,8 @@ public record RestoreOptions(
     @Nullable Pattern renamePattern,
     String renameReplacement,
     boolean allowsPartial,
-    boolean includesAliases) {
+    boolean includesAliases,
+    boolean includesGlobalState) {
   private static final int MAX_PATTERN_LENGTH = 1_000;
   private static final int MAX_MATCH_STEPS = 1_000_000;
 
@@ -31,30 +31,19 @@ public record RestoreOptions(
         "partial",
         "include_aliases",
         "include_global_state");
-    if (readBoolean(body, "include_global_state", false)) {
-      throw ConvoyException.illegalArgument(
-          "[include_global_state] must be false, because the snapshot has no global state");
-    }
     if (body.hasNonNull("rename_pattern") != body.hasNonNull("rename_replacement")) {
       throw ConvoyException.illegalArgument(
           "[rename_pattern] and [rename_replacement] must be set together");
     }
-    JsonNode indices = body.path("indices");
-    String expression =
-        indices.isArray()
-            ? indices
-                .valueStream()
-                .map(name -> readString("indices", name))
-                .collect(Collectors.joining(","))
-            : readString("indices", indices);
     return new RestoreOptions(
-        NameExpression.parse(expression.isEmpty() ? "*" : expression),
+        NameExpression.parse(BodyFields.readIndices(body)),
         body.hasNonNull("rename_pattern")
-            ? compilePattern(readString("rename_pattern", body.path("rename_pattern")))
+            ? compilePattern(BodyFields.readString(body, "rename_pattern", ""))
             : null,
-        readString("rename_replacement", body.path("rename_replacement")),
-        readBoolean(body, "partial", false),
-        readBoolean(body, "include_aliases", true));
+        BodyFields.readString(body, "rename_replacement", ""),
+        BodyFields.readBoolean(body, "partial", false),
+        BodyFields.readBoolean(body, "include_aliases", true),
+        BodyFields.readBoolean(body, "include_global_state", false));
   }
 
   /** Returns the name under which the stream or index {@code name} is restored. */
@@ -87,29 +76,6 @@ public record RestoreOptions(
       throw ConvoyException.illegalArgument(
           "invalid [rename_pattern]: " + invalid.getDescription());
     }
-  }
-
-  private static String readString(String key, JsonNode value) {
-    if (value.isMissingNode() || value.isNull()) {
-      return "";
-    }
-    if (!value.isString()) {
-      throw ConvoyException.illegalArgument(
-          "[%s] must be a string but was %s".formatted(key, value.getNodeType()));
-    }
-    return value.asString();
-  }
-
-  private static boolean readBoolean(JsonNode body, String key, boolean defaultValue) {
-    JsonNode value = body.path(key);
-    if (!body.hasNonNull(key)) {
-      return defaultValue;
-    }
-    return switch (value.isString() ? value.asString() : value.toString()) {
-      case "true" -> true;
-      case "false" -> false;
-      default -> throw ConvoyException.illegalArgument("[%s] must be true or false".formatted(key));
-    };
   }
 
   /** Bounds the backtracking of a user's pattern. */

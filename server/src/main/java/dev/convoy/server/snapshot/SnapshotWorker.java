@@ -8,10 +8,12 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.store.CommitRepository;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.DamagedObjectException;
 import java.io.Closeable;
@@ -20,24 +22,27 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Collectors;
 
 /** Stores the last writes of deleted shards, and copies this node's share of each restore. */
-public final class SnapshotWorker implements Closeable {
+final class SnapshotWorker implements Closeable {
   private static final int MAX_CONCURRENT_UPLOADS = 32;
   private static final int MAX_CONCURRENT_COPIES = 16;
 
   private final MetadataService metadata;
   private final ShardService shards;
   private final CommitStore store;
+  private final RepositoryClients clients;
   private final ScheduledExecutorService thread;
 
-  public SnapshotWorker(
+  SnapshotWorker(
       String nodeName,
       MetadataService metadata,
       ShardService shards,
       CommitStore store,
+      RepositoryClients clients,
       NodeExecutors executors) {
     this.metadata = metadata;
     this.shards = shards;
     this.store = store;
+    this.clients = clients;
     thread = executors.createScheduler("snapshots");
     var uploads =
         new ShardJobs<ShardPlacement>(
@@ -102,8 +107,16 @@ public final class SnapshotWorker implements Closeable {
 
   /** Only damage to the snapshot ends a restore. An outage of the store passes. */
   private CompletableFuture<?> copyCommit(Restore.CopyTask task) {
+    CommitRepository source =
+        task.repository().equals(DeletedSnapshot.REPOSITORY)
+            ? null
+            : clients
+                .openReader(
+                    Repositories.getRepository(metadata.getState(), task.repository())
+                        .getLocation())
+                .objects();
     return store
-        .copyCommit(task)
+        .restoreCommit(task, source)
         .thenApply(task::createReport)
         .exceptionallyCompose(
             failure ->

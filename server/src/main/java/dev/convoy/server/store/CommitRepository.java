@@ -18,10 +18,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Verified access to the chunks and manifests in one object store. Every method blocks. */
-final class CommitRepository {
+public final class CommitRepository {
   static final int FORMAT_VERSION = 1;
 
-  private static final int MAX_OBJECT_BYTES = 64 << 20;
+  public static final int MAX_OBJECT_BYTES = 64 << 20;
   private static final int MANIFEST_CACHE_BYTES = 16 << 20;
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
@@ -32,16 +32,16 @@ final class CommitRepository {
           .<ObjectKey, CommitManifest>weigher((_, manifest) -> manifest.getSerializedSize())
           .build();
 
-  CommitRepository(ObjectStore store) {
+  public CommitRepository(ObjectStore store) {
     this.store = store;
   }
 
-  ObjectStore getStore() {
+  public ObjectStore getStore() {
     return store;
   }
 
   /** Throws {@link DamagedObjectException} unless the content matches the hash in {@code key}. */
-  byte[] readObject(ObjectKey key) throws IOException {
+  public byte[] readObject(ObjectKey key) throws IOException {
     byte[] content;
     try {
       content = store.getObject(key.toString(), MAX_OBJECT_BYTES);
@@ -90,7 +90,7 @@ final class CommitRepository {
   }
 
   /** Returns null if the manifest is missing or corrupt, and fails if its read is denied. */
-  @Nullable List<ObjectKey> findChunkKeys(ObjectKey manifestKey) throws IOException {
+  public @Nullable List<ObjectKey> findChunkKeys(ObjectKey manifestKey) throws IOException {
     try {
       return listChunkKeys(manifestKey);
     } catch (DamagedObjectException damage) {
@@ -102,7 +102,7 @@ final class CommitRepository {
   }
 
   /** Returns the size of each chunk and manifest in a shard's directory. */
-  Map<ObjectKey, Long> listObjects(String directory) throws IOException {
+  public Map<ObjectKey, Long> listObjects(String directory) throws IOException {
     Map<ObjectKey, Long> sizes = new HashMap<>();
     for (Map.Entry<String, Long> object : store.listObjects(directory).entrySet()) {
       ObjectKey key = ObjectKey.tryParse(object.getKey());

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Shard commits in this region's object store. Transfers wait in a queue. */
 public interface CommitStore {
@@ -43,8 +44,17 @@ public interface CommitStore {
   /**
    * Copies a snapshot's commit into the directory of a restored shard, and returns the key of its
    * manifest. Fails without retrying; another call resumes.
+   *
+   * @param source the snapshot's repository, or null for this region's store
    */
-  CompletableFuture<ObjectKey> copyCommit(Restore.CopyTask task);
+  CompletableFuture<ObjectKey> restoreCommit(
+      Restore.CopyTask task, @Nullable CommitRepository source);
+
+  /**
+   * Pins the shard's current commit and copies it into a repository. Returns it with the key of the
+   * new manifest. Fails without retrying; another call resumes.
+   */
+  CompletableFuture<StoredCommit> exportCommit(ShardId shardId, CopyTarget target);
 
   /** Like {@link #download}, for the sealed files alone. */
   CompletableFuture<StoredCommit> downloadSealedFiles(ShardId shardId, Path directory);

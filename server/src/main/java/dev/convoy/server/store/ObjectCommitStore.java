@@ -39,6 +39,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,6 +70,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final CommitRepository localRepository;
   private final CommitUploader uploader;
   private final CommitDownloader downloader;
+  private final CommitCopier copier;
   private final GarbageCollector collector;
   private final PositionMarker positionMarker;
   private final RecoveryQueue recoveries;
@@ -115,6 +117,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             localRepository,
             createPool(executors, "store-download", MAX_CONCURRENT_DOWNLOADS),
             downloadSpace);
+    // Snapshots and restores share the memory of imports.
+    copier = new CommitCopier(importPool);
     collector = new GarbageCollector(control, localRepository);
     positionMarker = new PositionMarker(nodeName, control, localRepository.getStore());
     recoveries = new RecoveryQueue(control, new DenialBackoff(System::nanoTime));
@@ -147,10 +151,45 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<ObjectKey> copyCommit(Restore.CopyTask task) {
-    // A leader imports little, so restores share the memory of imports.
-    var copier = new CommitCopier(localRepository, localRepository, importPool);
-    return startOperation(() -> copier.copyCommit(task, () -> task.isPending(control.getState())));
+  public CompletableFuture<ObjectKey> restoreCommit(
+      Restore.CopyTask task, @Nullable CommitRepository source) {
+    var target =
+        new CopyTarget(
+            localRepository,
+            task.directory(),
+            task.generation(),
+            Set.of(),
+            _ -> {
+              if (!task.isPending(control.getState())) {
+                throw ConvoyException.shardUnavailable(
+                    "shard [" + task.shardId() + "] is no longer being restored");
+              }
+            });
+    return startOperation(
+        () -> copier.copyCommit(source == null ? localRepository : source, task.source(), target));
+  }
+
+  @Override
+  public CompletableFuture<StoredCommit> exportCommit(ShardId shardId, CopyTarget target) {
+    return startOperation(
+        () -> {
+          var pin = new PinHolder(control, control.getLocalCluster(), shardId);
+          try {
+            StoredCommit commit = pin.acquire();
+            if (commit.getManifestKey().isEmpty()) {
+              throw ConvoyException.shardUnavailable(
+                  "shard [" + shardId + "] has no stored commit");
+            }
+            return commit.toBuilder()
+                .setManifestKey(copier.copyCommit(localRepository, commit, target).toString())
+                .build();
+          } catch (DamagedObjectException damage) {
+            pin.reportDamage(damage);
+            throw damage;
+          } finally {
+            pin.release();
+          }
+        });
   }
 
   @Override

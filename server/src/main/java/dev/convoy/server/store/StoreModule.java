@@ -103,8 +103,8 @@ public final class StoreModule implements Closeable {
         URI.create(store.endpoint()),
         store.region(),
         store.bucket(),
-        store.accessKey(),
-        store.secretKey(),
+        store.credentials(),
+        store.pathStyle(),
         isRemote);
   }
 

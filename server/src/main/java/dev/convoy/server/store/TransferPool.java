@@ -1,9 +1,9 @@
 package dev.convoy.server.store;
 
+import dev.convoy.server.runtime.Futures;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -60,13 +60,6 @@ final class TransferPool {
 
   /** Returns the future's value, or throws its failure unwrapped. */
   static <T> T waitForResult(Future<T> future) throws IOException, InterruptedException {
-    try {
-      return future.get();
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof RuntimeException failure) {
-        throw failure;
-      }
-      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
-    }
+    return Futures.waitForResult(future);
   }
 }

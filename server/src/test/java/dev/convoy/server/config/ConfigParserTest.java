@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.server.Mutations;
+import dev.convoy.storage.object.S3Credentials;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -44,8 +45,9 @@ class ConfigParserTest {
     assertThat(config.nodeName()).isEqualTo("1.10");
     assertThat(config.dataDir()).isEqualTo(BASE.resolve("data"));
     assertThat(config.http().port()).isEqualTo(9201);
-    assertThat(config.remoteStores().get("east").accessKey()).isEqualTo("007");
-    assertThat(config.remoteStores().get("east").secretKey()).isEqualTo("1e3");
+    assertThat(config.remoteStores().get("east").credentials())
+        .isEqualTo(new S3Credentials.Keys("007", "1e3", ""));
+
     assertThat(config.limits().maxBodySize()).isEqualTo(1 << 20);
     assertThat(config.prices().crossZonePerGb()).isEqualTo(0.0001);
     assertThat(config.toString()).doesNotContain("1e3");
@@ -98,5 +100,37 @@ class ConfigParserTest {
       }
     }
     assertThat(refusalCount).isBetween(1, 4999);
+  }
+
+  @Test
+  void credentialsComeOnlyFromTheNamedSource() {
+    String yaml =
+        "snapshot_clients: {backup: {endpoint: 'http://127.0.0.1:1', region: r, path_style: false, %s}}";
+    Path base = Path.of("/etc/convoy");
+
+    assertThat(
+            ConfigParser.parse(yaml.formatted("credentials: {provider: profile, file: s3}"), base)
+                .snapshotClients()
+                .get("backup"))
+        .isEqualTo(
+            new NodeConfig.ObjectStoreConfig(
+                "http://127.0.0.1:1",
+                "r",
+                "",
+                new S3Credentials.Profile(base.resolve("s3"), "default"),
+                false));
+    assertThatThrownBy(() -> ConfigParser.parse(yaml.formatted(""), base))
+        .hasMessageContaining("access_key] is required");
+    assertThatThrownBy(
+            () ->
+                ConfigParser.parse(
+                    yaml.formatted("credentials: {provider: instance_profile}"), base))
+        .hasMessageContaining("credentials.endpoint] is required");
+    assertThatThrownBy(
+            () ->
+                ConfigParser.parse(
+                    yaml.formatted("access_key: a, credentials: {provider: profile, file: s3}"),
+                    base))
+        .hasMessageContaining("access_key] is not a known key");
   }
 }

@@ -35,7 +35,7 @@ class RestoreOptionsTest {
         "{'rename_pattern':'l','rename_replacement':'$2'}|rename_replacement",
         "{'partial':1}|partial",
         "{'indices':[{}]}|indices",
-        "{'include_global_state':'true'}|include_global_state",
+        "{'include_global_state':'yes'}|include_global_state",
         "{'index_settings':{'a':1}}|index_settings"
       })
   void invalidBodyNamesItsCause(String body, String cause) {

@@ -21,8 +21,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -43,11 +41,13 @@ import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.BinaryUtils;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
- * An S3 bucket, addressed path-style. It contacts only the given endpoint, through the proxy that
- * the environment names if there is one, and reads no AWS profile. It needs no conditional writes,
- * multipart uploads or checksum extensions, on which servers differ.
+ * An S3 bucket. It contacts only the given endpoint and the source of its credentials, through the
+ * proxy that the environment names if there is one, and reads no default AWS profile. It needs no
+ * conditional writes, multipart uploads or checksum extensions, on which servers differ.
  *
  * <p>The SDK throws {@link UncheckedIOException}, and no {@link SdkException}, if a response ends
  * before the first byte of its XML body.
@@ -82,11 +82,6 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
   /** Learned from responses, so that a bucket without versioning needs no further permission. */
   private volatile boolean isVersioned;
 
-  public S3ObjectStore(
-      URI endpoint, String region, String bucket, String accessKey, String secretKey) {
-    this(endpoint, region, bucket, accessKey, secretKey, /* readsInParts= */ false);
-  }
-
   /**
    * With {@code readsInParts}, a large object is read over several connections at once. Use it for
    * a store in another region, where packet loss limits the rate of each connection.
@@ -95,8 +90,8 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
       URI endpoint,
       String region,
       String bucket,
-      String accessKey,
-      String secretKey,
+      S3Credentials credentials,
+      boolean isPathStyle,
       boolean readsInParts) {
     this.readsInParts = readsInParts;
     this.bucket = bucket;
@@ -104,13 +99,12 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
         S3Client.builder()
             .endpointOverride(endpoint)
             .region(Region.of(region))
-            .credentialsProvider(
-                StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)))
+            .credentialsProvider(credentials.createProvider())
             .dualstackEnabled(false)
             .fipsEnabled(false)
             .defaultsMode(DefaultsMode.STANDARD)
             .serviceConfiguration(
-                s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
+                s3 -> s3.pathStyleAccessEnabled(isPathStyle).chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .addPlugin(LegacyMd5Plugin.create())
@@ -132,7 +126,11 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
     try {
       PutObjectResponse response =
           client.putObject(
-              request -> request.bucket(bucket).key(key),
+              request ->
+                  request
+                      .bucket(bucket)
+                      .key(key)
+                      .contentMD5(BinaryUtils.toBase64(Md5Utils.computeMD5Hash(content))),
               RequestBody.fromContentProvider(
                   ContentStreamProvider.fromByteArrayUnsafe(content),
                   content.length,

@@ -189,8 +189,8 @@ class S3ObjectStoreTest {
         URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
         "us-east-1",
         "bucket",
-        "access",
-        "secret",
+        new S3Credentials.Keys("access", "secret", ""),
+        /* isPathStyle= */ true,
         readsInParts);
   }
 }

@@ -40,6 +40,17 @@ class RejectedRequestTest {
       DELETE /depots,missing
       DELETE /depots,view
       DELETE /dep*
+      DELETE /depots?purge=maybe
+      DELETE /_snapshot/deleted/missing
+      POST /_snapshot/deleted/missing/_restore
+      DELETE /_restore/missing
+      PUT|POST /_snapshot/backups {"type": "fs"}
+      DELETE /_snapshot/missing
+      POST /_snapshot/missing/_cleanup
+      PUT|POST /_snapshot/missing/first
+      PUT /_slm/policy/nightly {"schedule": "1d", "name": "nightly", "repository": "missing"}
+      PUT|POST /_slm/policy/missing/_execute
+      DELETE /_slm/policy/missing
       PUT /_data_stream/trips-new?timeout=soon
       PUT /_data_stream/unmatched
       DELETE /_data_stream/trips-a,missing

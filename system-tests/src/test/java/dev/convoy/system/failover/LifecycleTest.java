@@ -52,6 +52,7 @@ class LifecycleTest {
 
   private void checkRolloverAndDeletion(String leader, String... expectedSuffixes) {
     RestClient client = cluster.getClient(leader);
+    client.put("/_cluster/settings", "{\"persistent\": {\"cluster.undelete.period\": \"2s\"}}");
     CONDITIONS_BY_STREAM.keySet().forEach(stream -> writeEvents(client, stream, EVENT_COUNT));
     int streamCount = CONDITIONS_BY_STREAM.size();
     for (String region : cluster.listRegions()) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
 import dev.convoy.server.store.StoreModule;
+import dev.convoy.storage.object.S3Credentials;
 import dev.convoy.storage.object.S3ObjectStore;
 import dev.convoy.system.fixture.FreePorts;
 import dev.convoy.system.fixture.TestCluster;
@@ -16,6 +17,8 @@ import java.util.Map;
 /** A MinIO process on loopback. The environment variable CONVOY_MINIO names its executable. */
 record MinioServer(Process process, ObjectStoreConfig config) implements AutoCloseable {
 
+  static final S3Credentials.Keys KEYS = new S3Credentials.Keys("test-access", "test-secret", "");
+
   /** Skips the calling test if MinIO is not installed. */
   static MinioServer start(Path directory) throws IOException {
     String executable = System.getenv("CONVOY_MINIO");
@@ -23,7 +26,7 @@ record MinioServer(Process process, ObjectStoreConfig config) implements AutoClo
     String address = "127.0.0.1:" + FreePorts.findFreePort();
     var config =
         new ObjectStoreConfig(
-            "http://" + address, "us-east-1", "convoy", "test-access", "test-secret");
+            "http://" + address, "us-east-1", "convoy", KEYS, /* pathStyle= */ true);
     Path data = directory.resolve("data");
     Files.createDirectories(data.resolve(config.bucket()));
     var builder =
@@ -42,9 +45,9 @@ record MinioServer(Process process, ObjectStoreConfig config) implements AutoClo
         .putAll(
             Map.of(
                 "MINIO_ROOT_USER",
-                config.accessKey(),
+                KEYS.accessKey(),
                 "MINIO_ROOT_PASSWORD",
-                config.secretKey(),
+                KEYS.secretKey(),
                 "MINIO_UPDATE",
                 "off",
                 "MINIO_BROWSER",

@@ -9,6 +9,7 @@ import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
 import dev.convoy.server.store.StoreModule;
 import dev.convoy.storage.object.ObjectStore;
+import dev.convoy.storage.object.S3Credentials;
 import dev.convoy.storage.object.S3ObjectStore;
 import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
@@ -25,8 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
@@ -53,12 +52,13 @@ class ObjectStoreTest {
     try (MinioServer minio = MinioServer.start(directory)) {
       for (String node : cluster.listNodes("home")) {
         ObjectStoreConfig previous = readStoreConfig(node);
+        var previousKeys = (S3Credentials.Keys) previous.credentials();
         Files.writeString(
             getConfigFile(node),
             Files.readString(getConfigFile(node))
                 .replace(previous.endpoint(), minio.config().endpoint())
-                .replace(previous.accessKey(), minio.config().accessKey())
-                .replace(previous.secretKey(), minio.config().secretKey()));
+                .replace(previousKeys.accessKey(), MinioServer.KEYS.accessKey())
+                .replace(previousKeys.secretKey(), MinioServer.KEYS.secretKey()));
       }
       cluster.getControl().kill("home");
       cluster.getControl().up();
@@ -98,9 +98,7 @@ class ObjectStoreTest {
     return S3Client.builder()
         .endpointOverride(URI.create(config.endpoint()))
         .region(Region.of(config.region()))
-        .credentialsProvider(
-            StaticCredentialsProvider.create(
-                AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
+        .credentialsProvider(config.credentials().createProvider())
         .defaultsMode(DefaultsMode.STANDARD)
         .forcePathStyle(true)
         .addPlugin(LegacyMd5Plugin.create())
@@ -155,7 +153,7 @@ class ObjectStoreTest {
                 .isNotEmpty()
                 .doesNotContainAnyElementsOf(corrupted.keySet()));
 
-    client.delete("/parcels");
+    client.delete("/parcels?purge=true");
     waitUntilAsserted(() -> assertThat(listShardObjects(store)).isEmpty());
   }
 

@@ -1,0 +1,185 @@
+package dev.convoy.protocol.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.NameExpression;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.SnapshotCreation;
+import dev.convoy.model.proto.StartRestore;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The content of a snapshot's root object.
+ *
+ * @param root its {@code cluster} has the running time and the feature level, its {@code resources}
+ *     are the global state, and its detached indices name manifests in the repository
+ */
+public record StoredSnapshot(MetadataDelta root) {
+  /** In an order in which each can be stored. Credentials are never part of a snapshot. */
+  private static final List<Resource.Kind> GLOBAL_KINDS =
+      List.of(
+          Resource.Kind.LIFECYCLE_POLICY,
+          Resource.Kind.COMPONENT_TEMPLATE,
+          Resource.Kind.INDEX_TEMPLATE);
+
+  /** Returns the visible indices of the streams and plain indices that {@code creation} selects. */
+  public static List<IndexInfo> selectIndices(ClusterState state, SnapshotCreation creation) {
+    NameExpression names = NameExpression.parse(creation.getIndices());
+    for (String name : names.listConcreteNames()) {
+      if (!state.streams().containsKey(name)
+          && (!state.indicesByName().containsKey(name)
+              || !requireNonNull(state.indicesByName().get(name)).getStream().isEmpty())) {
+        throw ConvoyException.illegalArgument(
+            "[indices] has [%s], which is no stream or plain index".formatted(name));
+      }
+    }
+    return state.indicesByName().values().stream()
+        .filter(index -> names.selects(ClusterState.getAccessName(index)))
+        .toList();
+  }
+
+  /**
+   * Describes the indices of which {@code commits} has every shard, unless they were deleted.
+   *
+   * @param state is at least as new as every commit, so that its mappings and time ranges cover
+   *     them
+   */
+  public static StoredSnapshot create(
+      ClusterState state, SnapshotCreation creation, Map<ShardId, StoredCommit> commits) {
+    MetadataDelta.Builder root = MetadataDelta.newBuilder();
+    root.getClusterBuilder()
+        .setFeatureLevel(state.cluster().getFeatureLevel())
+        .setRunningMillis(state.cluster().getRunningMillis());
+    if (creation.getIncludesGlobalState()) {
+      GLOBAL_KINDS.forEach(
+          kind ->
+              state
+                  .listResources(kind)
+                  .forEach(resource -> root.addResources(resource.toBuilder().clearFollowed())));
+    }
+    Map<String, List<String>> aliasesByTarget = new HashMap<>();
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      for (String target : Json.MAPPER.readValue(alias.getJson(), String[].class)) {
+        aliasesByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(alias.getName());
+      }
+    }
+    List<List<IndexInfo>> targets = new ArrayList<>();
+    state
+        .streams()
+        .values()
+        .forEach(
+            stream ->
+                targets.add(
+                    stream.getIndexUuidsList().stream()
+                        .map(uuid -> requireNonNull(state.indices().get(uuid)))
+                        .toList()));
+    state.indicesByName().values().stream()
+        .filter(index -> index.getStream().isEmpty())
+        .forEach(index -> targets.add(List.of(index)));
+    for (List<IndexInfo> target : targets) {
+      List<IndexInfo> indices =
+          target.stream()
+              .filter(
+                  index ->
+                      IntStream.range(0, index.getShardCount())
+                          .allMatch(
+                              shard -> commits.containsKey(new ShardId(index.getUuid(), shard))))
+              .toList();
+      for (int position = 0; position < indices.size(); position++) {
+        IndexInfo index = indices.get(position);
+        DetachedIndex.Builder detached =
+            DetachedIndex.newBuilder()
+                .setIndex(index)
+                .setSnapshot(creation.getName())
+                .setPosition(position)
+                .setIndexCount(indices.size())
+                .addAllAliases(
+                    aliasesByTarget.getOrDefault(ClusterState.getAccessName(index), List.of()));
+        StreamInfo stream = state.streams().get(index.getStream());
+        if (stream != null) {
+          detached.setStream(DeletedSnapshot.describeStream(stream));
+        }
+        for (int shard = 0; shard < index.getShardCount(); shard++) {
+          detached.addShardsBuilder().setCommit(commits.get(new ShardId(index.getUuid(), shard)));
+        }
+        root.addDetachedIndices(detached);
+      }
+    }
+    return new StoredSnapshot(root.build());
+  }
+
+  /** Undoes what {@link #describeRestore} does to repeated mappings. */
+  public static List<DetachedIndex> expandMappings(List<DetachedIndex> sources) {
+    List<DetachedIndex> expanded = new ArrayList<>();
+    for (DetachedIndex source : sources) {
+      DetachedIndex.Builder builder = source.toBuilder();
+      if (source.getIndex().getMappingReference() != 0) {
+        builder
+            .getIndexBuilder()
+            .clearMappingReference()
+            .setMappingJson(expanded.getLast().getIndex().getMappingJson());
+      }
+      expanded.add(builder.build());
+    }
+    return expanded;
+  }
+
+  /** Returns the indices of each stream or plain index, oldest first. */
+  public Map<String, List<DetachedIndex>> listTargets() {
+    return root.getDetachedIndicesList().stream()
+        .collect(
+            Collectors.groupingBy(
+                detached -> ClusterState.getAccessName(detached.getIndex()),
+                TreeMap::new,
+                Collectors.toList()));
+  }
+
+  /** Returns each shard's commit. That of an empty shard has no manifest. */
+  public Map<ShardId, StoredCommit> listCommits() {
+    Map<ShardId, StoredCommit> commits = new HashMap<>();
+    for (DetachedIndex detached : root.getDetachedIndicesList()) {
+      for (int shard = 0; shard < detached.getShardsCount(); shard++) {
+        commits.put(
+            new ShardId(detached.getIndex().getUuid(), shard),
+            detached.getShards(shard).getCommit());
+      }
+    }
+    return commits;
+  }
+
+  /** Returns the command, without its options, that restores one value of {@link #listTargets}. */
+  public StartRestore.Builder describeRestore(String repository, List<DetachedIndex> sources) {
+    StartRestore.Builder restore =
+        StartRestore.newBuilder()
+            .setRepository(repository)
+            .setSnapshot(sources.getFirst().getSnapshot())
+            .setSourceCluster(root.getCluster());
+    for (int position = 0; position < sources.size(); position++) {
+      DetachedIndex.Builder source = sources.get(position).toBuilder();
+      if (position > 0
+          && source
+              .getIndex()
+              .getMappingJson()
+              .equals(sources.get(position - 1).getIndex().getMappingJson())) {
+        source.getIndexBuilder().clearMappingJson().setMappingReference(1);
+      }
+      restore.addSources(source);
+    }
+    return restore;
+  }
+}

@@ -1,0 +1,275 @@
+package dev.convoy.server.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.AttemptReport;
+import dev.convoy.model.proto.CopyRequest;
+import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.SnapshotCreation;
+import dev.convoy.model.proto.SnapshotEntry;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.read.Freshness;
+import dev.convoy.protocol.read.FreshnessPromise;
+import dev.convoy.protocol.read.ReadAdmission;
+import dev.convoy.protocol.snapshot.RepositoryRules;
+import dev.convoy.protocol.snapshot.StoredSnapshot;
+import dev.convoy.protocol.store.ObjectKey;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.runtime.Futures;
+import dev.convoy.server.store.CommitRepository;
+import dev.convoy.server.store.CommitStore;
+import dev.convoy.server.store.CopyTarget;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the shards of one snapshot into a repository. Each gets a stored commit with every write
+ * that was acknowledged before this object was created. An unchanged shard costs no request.
+ */
+final class SnapshotCapture implements RepositoryAttempt.Capture {
+  /** Bounds each wait for a catalog or for shards that make no progress. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final long startNanos = System.nanoTime();
+  private final MetadataService metadata;
+  private final PrimaryClient primaries;
+  private final CommitStore store;
+  private final SnapshotCreation creation;
+  private final CopyTarget writerTarget;
+  private final Consumer<AttemptReport.Progress> progressListener;
+  private final LongAdder copiedBytes = new LongAdder();
+  private final AtomicLong reportedNanos = new AtomicLong(startNanos);
+  private boolean isPartial;
+
+  /** {@code writerTarget} has the directory that holds the directories of the shards. */
+  SnapshotCapture(
+      MetadataService metadata,
+      PrimaryClient primaries,
+      CommitStore store,
+      SnapshotCreation creation,
+      CopyTarget writerTarget,
+      Consumer<AttemptReport.Progress> progressListener) {
+    this.metadata = metadata;
+    this.primaries = primaries;
+    this.store = store;
+    this.creation = creation;
+    this.writerTarget = writerTarget;
+    this.progressListener = progressListener;
+  }
+
+  @Override
+  public RepositoryAttempt.Result captureShards(RepositoryAttempt.BaseCommits base)
+      throws IOException, InterruptedException {
+    ClusterState first = waitForCatalog(startNanos);
+    Set<ShardId> shardIds = new HashSet<>();
+    for (IndexInfo index : StoredSnapshot.selectIndices(first, creation)) {
+      IntStream.range(0, index.getShardCount())
+          .forEach(shard -> shardIds.add(new ShardId(index.getUuid(), shard)));
+    }
+    Map<ShardId, Long> requiredEnds = storeCommits(shardIds);
+    Map<ShardId, StoredCommit> baseCommits = base.findCommits(requiredEnds.keySet());
+    Map<ShardId, StoredCommit> commits = new ConcurrentHashMap<>();
+    ParallelTasks.runForEach(
+        requiredEnds.entrySet(),
+        required -> {
+          StoredCommit commit =
+              copyShard(
+                  required.getKey(),
+                  required.getValue(),
+                  baseCommits.getOrDefault(required.getKey(), StoredCommit.getDefaultInstance()));
+          if (commit != null) {
+            commits.put(required.getKey(), commit);
+          }
+          reportProgress(requiredEnds.size(), commits.size());
+        });
+    ClusterState last = waitForCatalog(System.nanoTime());
+    // A merge of a tail can have moved events between two shards that were copied at different
+    // times.
+    if (last.cluster().getEpoch() != first.cluster().getEpoch()
+        || Completeness.getCompletionId(last.cluster())
+            != Completeness.getCompletionId(first.cluster())) {
+      throw ConvoyException.shardUnavailable(
+          "the leader has changed or restarted during the snapshot");
+    }
+    return new RepositoryAttempt.Result(
+        StoredSnapshot.create(last, creation, commits),
+        SnapshotEntry.newBuilder()
+            .setClusterName(last.cluster().getName())
+            .setEndMillis(System.currentTimeMillis())
+            .setIsPartial(isPartial)
+            .setCopiedBytes(copiedBytes.sum())
+            .build());
+  }
+
+  /** Returns a state with every catalog change that the leader made before {@code sinceNanos}. */
+  private ClusterState waitForCatalog(long sinceNanos) throws InterruptedException {
+    long waitStartNanos = System.nanoTime();
+    while (true) {
+      ReadAdmission admission = metadata.createReadAdmission();
+      Freshness freshness =
+          admission.assessCatalog(
+              admission.state().indices().values().stream()
+                  .anyMatch(index -> index.getIncomplete() || index.getMergePending()),
+              new FreshnessPromise(Freshness.UNBOUNDED, creation.getAllowsPartial(), false));
+      if (freshness.stalenessNanos() <= admission.nowNanos() - sinceNanos
+          && (!freshness.incomplete() || creation.getAllowsPartial())) {
+        isPartial |= freshness.incomplete();
+        return admission.state();
+      }
+      waitBeforeRetry(
+          waitStartNanos,
+          freshness.incomplete()
+              ? "reads are incomplete, so the snapshot could lack acknowledged writes; set [partial] to take it anyway"
+              : "the leader has not confirmed this cluster's catalog");
+    }
+  }
+
+  /** Returns the end that the stored commit of each shard has reached. It omits deleted shards. */
+  private Map<ShardId, Long> storeCommits(Set<ShardId> shardIds)
+      throws IOException, InterruptedException {
+    Map<ShardId, Long> requiredEnds = new HashMap<>();
+    Set<ShardId> pending = new TreeSet<>(shardIds);
+    long progressNanos = System.nanoTime();
+    while (true) {
+      int pendingCount = pending.size();
+      Set<ShardId> unconfirmed =
+          pending.stream()
+              .filter(shardId -> !requiredEnds.containsKey(shardId))
+              .collect(Collectors.toSet());
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      runOperation(CopyRequest.Operation.READ_STATE, unconfirmed)
+          .forEach(
+              (shardId, status) -> {
+                if (status.getState() == CopyStatus.State.STARTED
+                    && status.getStalenessMillis() >= 0
+                    && status.getStalenessMillis() < elapsedMillis) {
+                  requiredEnds.put(shardId, status.getKnownCommittedEnd());
+                }
+              });
+      pending.removeIf(shardId -> isStoredOrDeleted(shardId, requiredEnds));
+      var _ =
+          runOperation(
+              CopyRequest.Operation.FLUSH,
+              pending.stream().filter(requiredEnds::containsKey).collect(Collectors.toSet()));
+      pending.removeIf(shardId -> isStoredOrDeleted(shardId, requiredEnds));
+      if (pending.isEmpty()) {
+        return requiredEnds;
+      }
+      progressNanos = pending.size() < pendingCount ? System.nanoTime() : progressNanos;
+      ShardId example = pending.iterator().next();
+      waitBeforeRetry(
+          progressNanos,
+          "%d shards, such as [%s], %s"
+              .formatted(
+                  pending.size(),
+                  example,
+                  requiredEnds.containsKey(example)
+                      ? "cannot upload their writes"
+                      : "have no current primary, or are paused or stale"));
+    }
+  }
+
+  private boolean isStoredOrDeleted(ShardId shardId, Map<ShardId, Long> requiredEnds) {
+    StoredCommit commit = findLiveCommit(shardId);
+    return commit == null || commit.getEnd() >= requiredEnds.getOrDefault(shardId, Long.MAX_VALUE);
+  }
+
+  /** Returns null if the shard has been deleted. */
+  private @Nullable StoredCommit copyShard(ShardId shardId, long requiredEnd, StoredCommit base)
+      throws IOException, InterruptedException {
+    StoredCommit commit = findLiveCommit(shardId);
+    if (commit == null) {
+      return null;
+    }
+    if (RepositoryRules.isSameCommit(commit, base)) {
+      commit = base;
+    } else if (!commit.getManifestKey().isEmpty()) {
+      try {
+        commit = Futures.waitForResult(store.exportCommit(shardId, createTarget(shardId, base)));
+      } catch (IOException | RuntimeException failure) {
+        if (findLiveCommit(shardId) == null) {
+          return null;
+        }
+        throw failure;
+      }
+    }
+    if (commit.getEnd() < requiredEnd) {
+      throw ConvoyException.shardUnavailable(
+          "the stored commit of shard [" + shardId + "] was replaced by a shorter one");
+    }
+    return commit;
+  }
+
+  private CopyTarget createTarget(ShardId shardId, StoredCommit base) throws IOException {
+    CommitRepository repository = writerTarget.repository();
+    List<ObjectKey> baseChunks =
+        base.getManifestKey().isEmpty()
+            ? null
+            : repository.findChunkKeys(ObjectKey.parse(base.getManifestKey()));
+    return new CopyTarget(
+        repository,
+        writerTarget.directory() + shardId + "/",
+        writerTarget.generation(),
+        baseChunks == null ? Set.of() : Set.copyOf(baseChunks),
+        writerTarget.beforeWrite().andThen(copiedBytes::add));
+  }
+
+  private @Nullable StoredCommit findLiveCommit(ShardId shardId) {
+    ClusterState state = metadata.getState();
+    return state.findIndex(shardId.indexUuid()) == null
+        ? null
+        : requireNonNull(state.shards().get(shardId)).getCommit();
+  }
+
+  /** Returns nothing after a timeout, so that a silent copy delays the others only that long. */
+  private Map<ShardId, CopyStatus> runOperation(
+      CopyRequest.Operation operation, Set<ShardId> shardIds)
+      throws IOException, InterruptedException {
+    return Futures.waitForResult(
+        primaries
+            .runOperation(operation, shardIds)
+            .completeOnTimeout(Map.of(), STALL_TIMEOUT.toNanos() / 2, TimeUnit.NANOSECONDS));
+  }
+
+  private void waitBeforeRetry(long sinceNanos, String problem) throws InterruptedException {
+    writerTarget.beforeWrite().accept(0);
+    if (System.nanoTime() - sinceNanos > STALL_TIMEOUT.toNanos()) {
+      throw ConvoyException.shardUnavailable(problem);
+    }
+    Thread.sleep(POLL_INTERVAL);
+  }
+
+  private void reportProgress(int totalCount, int storedCount) {
+    long lastNanos = reportedNanos.get();
+    if (System.nanoTime() - lastNanos > PROGRESS_INTERVAL_NANOS
+        && reportedNanos.compareAndSet(lastNanos, System.nanoTime())) {
+      progressListener.accept(
+          AttemptReport.Progress.newBuilder()
+              .setTotalShardCount(totalCount)
+              .setStoredShardCount(storedCount)
+              .build());
+    }
+  }
+}
