@@ -12,6 +12,7 @@ Status: fixed
 - **Fix.** From feature level 4 it keeps every kind. A retained index stands alone: its `stream` and its merge are cleared, so no code for retry windows, duplicates or joins sees it.
   An expired generation is retained only while a follower that still fetches lacks some of it; the delay of tails-1 covers the disconnected ones.
   The deletion of a formerly local index spares the successor's earlier copy of that UUID. Both sides detect that from the origins (`isOtherCopy`): the successor takes no tail, and the former leader replaces its copy.
+  The same holds for an unfollowed copy that is promoted after the deletion. At first only formerly local indices were compared, and in seed 95002778 of `--local` a revived copy stayed stale for good.
 - **Cost.** One more metadata entry per deletion, and the disk of a deleted generation until the followers have mirrored the deletion.
 - **Rejected.** A 503 for the deletion while a successor lacks writes. Leases and samples are seconds old, so the last writes would still be lost, and a leader without a group could not delete while a follower is down.
   Retaining every expired generation: a dark follower would add 12 hours of history to every disk.

@@ -217,6 +217,19 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
   }
 
   @Test
+  void unfollowedCopyThatIsPromotedAfterTheDeletionReplacesTheRetainedOne() {
+    long createdVersion = home.getShard("orders").getCreatedVersion();
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    home.deleteIndex("orders");
+    assertRetained();
+
+    promoteEastAndMerge();
+
+    assertThat(TailSources.findSource(east.getShard("orders"), "home")).isNegative();
+    assertThat(home.getShard("orders").getCreatedVersion()).isGreaterThan(createdVersion);
+  }
+
+  @Test
   void leasePeriodReleasesTheCopies() {
     home.putIndexSetting("orders", IndexSettings.LEASE_PERIOD, "1h");
     home.deleteIndex("orders");
