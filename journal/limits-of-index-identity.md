@@ -19,6 +19,17 @@ versions would still need today's code.
 The code that offers an unfollowed index to a group stays, because a group that an earlier release formed may not have finished that. It also still serves a cluster that has
 unfollowed everything, leads itself as the first member of a new group, and only then learns of an earlier catalog. Refusing that cluster would also refuse every migration by unfollowing.
 
+## Sweeps of `--local`
+
+| Code | Seeds | Failed |
+|---|---|---|
+| The first four rules | 1,500 from 90,000,000 | 6: identity-3, identity-4, one dropped delete in a join, and three errors of `LocalDataChecker` |
+| With those fixed, e4993529 | 2,000 from 90,000,000 | 1: the checker took an update of an unseen version for the update alone |
+| 9f2f75ba | 2,500 from 94,000,000, and part of the next 2,500 | None of the former. [identity-7](bugs/identity-7-deletion-during-reunion-keeps-older-copy.md) in the latter |
+| 82a604e6 | 2,500 from 95,000,000, and part of the next 2,500 | [identity-8](bugs/identity-8-deleted-version-returns-from-third-copy.md) in the former. A stall in the latter, since fixed |
+
+No run of 5,000 fresh seeds has passed yet. Every remaining failure needs the promotion of a cluster that holds an unfollowed index, so refusing that promotion without `force` is the next rule.
+
 ## A retained deletion ends after 12 hours, or on a full disk
 
 A leader that is cut off deletes an index, by request or by its policy. Its successor writes in that index or extends its policy, so the index stays. If the former leader has
