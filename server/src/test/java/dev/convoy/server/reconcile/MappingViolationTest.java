@@ -8,20 +8,10 @@ import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Home has acknowledged a document that the mapping of east, the next leader, refuses. */
 class MappingViolationTest extends ThreeRegionTestCase {
-  private static final String[] SOURCES = {
-    "{'weight':'heavy'}",
-    "{'weight':{'kg':[1,2]}}",
-    "{'weight.kg':1}",
-    "{'size':'large'}",
-    "{'size':[1,2]}",
-    "{'size':{'unknown':{'a':'b'}}}",
-    "{'place':{'city':'Bergen'}}",
-  };
-
   @BeforeEach
   void promoteEast() {
     home.startEpoch(1);
@@ -33,7 +23,16 @@ class MappingViolationTest extends ThreeRegionTestCase {
   }
 
   @ParameterizedTest
-  @FieldSource("SOURCES")
+  @ValueSource(
+      strings = {
+        "{'weight':'heavy'}",
+        "{'weight':{'kg':[1,2]}}",
+        "{'weight.kg':1}",
+        "{'size':'large'}",
+        "{'size':[1,2]}",
+        "{'size':{'unknown':{'a':'b'}}}",
+        "{'place':{'city':'Bergen'}}",
+      })
   void tailDocumentIsStoredAndReported(String source) throws IOException {
     home.write(INDEX, "a", source);
     // West has not received home's new fields, so east's mapping stays unchanged.
