@@ -202,13 +202,14 @@ public final class Node implements Closeable {
                 executors,
                 monitor));
     admin.registerSnapshotRoutes(router, snapshots.getClients());
-    addComponent(new LifecycleModule(config, transport, metadata, monitor, executors))
-        .registerRoutes(router);
+    var lifecycle =
+        addComponent(new LifecycleModule(config, transport, metadata, monitor, executors));
+    lifecycle.registerRoutes(router);
     new ControllerEndpoints(metadata, metadata.getControllerAdministration())
         .registerRoutes(router);
     monitor.addHealthCheck("controllers", metadata.getControllerAdministration()::findLocalProblem);
     new ConsoleModule(transport, metadata, shards).registerRoutes(router);
-    security.registerRoutes(router, metadata);
+    Authorizer keys = security.startAuthorizer(router, metadata, lifecycle::getClusterMillis);
     writes.registerRoutes(router);
     SearchModule search =
         addComponent(
@@ -226,7 +227,7 @@ public final class Node implements Closeable {
       LOGGER.warn("still waiting for a majority of the controllers {}", config.controllers());
     }
     search.warmUp(router);
-    Authorizer authorizer = requireJoined(joined, metadata, security.createAuthorizer(metadata));
+    Authorizer authorizer = requireJoined(joined, metadata, keys);
     var gate = new CatalogGate(metadata, security::isCatalogKey, WriteOptions.DEFAULT_TIMEOUT);
     startHttpServer(refuseWritesDuringBacklog(shards, authorizer), gate, security, metrics);
   }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Measures how far wall clocks are apart. A cluster's time is the median of its controllers'
  * clocks. Every node compares its own clock with that, and every controller compares that with the
- * time of each remote cluster. Nothing but metrics and the log depends on the result.
+ * time of each remote cluster. Metrics, the log and the expiry of API keys use the result.
  */
 final class ClockMonitor {
   static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
@@ -147,7 +147,7 @@ final class ClockMonitor {
   }
 
   /** Between two middle values, the time nearest to this node's clock is the median. */
-  private long getClusterMillis() {
+  long getClusterMillis() {
     long localMillis = System.currentTimeMillis();
     long[] times =
         readingsByController.values().stream()

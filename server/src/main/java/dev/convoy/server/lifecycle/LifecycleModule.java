@@ -20,6 +20,7 @@ public final class LifecycleModule implements Closeable {
   private record PolicyCheck(long stateVersion, @Nullable String problem) {}
 
   private final MetadataService metadata;
+  private final ClockMonitor clocks;
   private final ScheduledExecutorService scheduler;
   private volatile PolicyCheck policyCheck = new PolicyCheck(0, null);
 
@@ -38,11 +39,16 @@ public final class LifecycleModule implements Closeable {
         () -> new LifecyclePolicies(metadata.getState()).countPausedPolicies());
     monitor.addHealthCheck("lifecycle_policy", this::findPolicyProblem);
     monitor.addHealthCheck("index_template", this::findTemplateProblem);
-    var clocks = new ClockMonitor(config, transport, metadata, monitor);
+    clocks = new ClockMonitor(config, transport, metadata, monitor);
     scheduler = executors.createScheduler("clock-monitor");
     var _ =
         scheduler.scheduleWithFixedDelay(
             clocks::pollClocks, 1, ClockMonitor.POLL_INTERVAL.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** Returns the median of the controllers' wall clocks, or this node's until one has answered. */
+  public long getClusterMillis() {
+    return clocks.getClusterMillis();
   }
 
   public void registerRoutes(Router router) {

@@ -23,7 +23,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Creates, lists and deletes API keys. Only the response to a creation holds the secret. */
-record ApiKeyEndpoints(MetadataService metadata) {
+record ApiKeyEndpoints(MetadataService metadata, KeyExpiry expiry) {
   private static final String PATH = "/_security/api_key";
 
   void registerRoutes(Router router) {
@@ -81,11 +81,12 @@ record ApiKeyEndpoints(MetadataService metadata) {
         .thenApply(_ -> RestResponse.ofAcknowledgement());
   }
 
-  private static long parseExpiration(JsonNode lifetime) {
+  private Credential.Expiration parseExpiration(JsonNode lifetime) {
     return lifetime.isMissingNode()
-        ? Credential.NO_EXPIRATION
-        : System.currentTimeMillis()
-            + Quantities.parseDuration("expiration", lifetime.asString("")).toMillis();
+        ? Credential.Expiration.NEVER
+        : expiry.createExpiration(
+            metadata.getState().cluster(),
+            Quantities.parseDuration("expiration", lifetime.asString("")));
   }
 
   private static ObjectNode describeKey(String name, Credential credential) {

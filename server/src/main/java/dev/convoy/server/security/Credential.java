@@ -14,7 +14,15 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What the catalog stores about an API key: the hash of its secret, its grants and its expiry. */
 final class Credential {
-  static final long NO_EXPIRATION = Long.MAX_VALUE;
+  /**
+   * When a key expires; see {@link KeyExpiry}.
+   *
+   * @param clusterUuid the original UUID of the cluster that created the key, or empty if unknown
+   * @param runningMillis a running time of that cluster, which it cannot reach before the expiry
+   */
+  record Expiration(long wallMillis, String clusterUuid, long runningMillis) {
+    static final Expiration NEVER = new Expiration(Long.MAX_VALUE, "", Long.MAX_VALUE);
+  }
 
   private static final int MAX_PATTERNS = 1000;
   private static final List<Privilege> GRANTABLE_PRIVILEGES =
@@ -23,14 +31,14 @@ final class Credential {
 
   private final String secretHash;
   private final JsonNode grants;
-  private final long expirationMillis;
+  private final Expiration expiration;
   private final Map<Privilege, List<String>> patterns = new EnumMap<>(Privilege.class);
 
   /** {@code grants} is {@code [{"names": [...], "privileges": [...]}]}; otherwise a 400. */
-  Credential(String secretHash, JsonNode grants, long expirationMillis) {
+  Credential(String secretHash, JsonNode grants, Expiration expiration) {
     this.secretHash = secretHash;
     this.grants = grants;
-    this.expirationMillis = expirationMillis;
+    this.expiration = expiration;
     if (!grants.isArray()) {
       throw ConvoyException.illegalArgument(
           "[indices] must be an array of objects with [names] and [privileges]");
@@ -43,23 +51,36 @@ final class Credential {
     return new Credential(
         stored.path("secret_sha256").asString(),
         stored.path("indices"),
-        stored.path("expiration").asLong(NO_EXPIRATION));
+        new Expiration(
+            stored.path("expiration").asLong(Long.MAX_VALUE),
+            stored.path("expiration_cluster_uuid").asString(""),
+            stored.path("expiration_running_millis").asLong(Long.MAX_VALUE)));
   }
 
   String formatStoredJson() {
-    return formatDescription().put("secret_sha256", secretHash).toString();
+    ObjectNode stored = formatDescription().put("secret_sha256", secretHash);
+    if (!expiration.equals(Expiration.NEVER)) {
+      stored
+          .put("expiration_cluster_uuid", expiration.clusterUuid)
+          .put("expiration_running_millis", expiration.runningMillis);
+    }
+    return stored.toString();
   }
 
-  /** Returns everything but the hash. */
+  /** Returns what an administrator may see. */
   ObjectNode formatDescription() {
     ObjectNode description = Json.MAPPER.createObjectNode().set("indices", grants);
-    return expirationMillis == NO_EXPIRATION
+    return expiration.equals(Expiration.NEVER)
         ? description
-        : description.put("expiration", expirationMillis);
+        : description.put("expiration", expiration.wallMillis);
   }
 
-  boolean acceptsKey(ApiKey key, long nowMillis) {
-    return key.matchesHash(secretHash) && nowMillis < expirationMillis;
+  Expiration getExpiration() {
+    return expiration;
+  }
+
+  boolean matchesKey(ApiKey key) {
+    return key.matchesHash(secretHash);
   }
 
   /**

@@ -27,6 +27,7 @@ final class CredentialAuthorizer implements Authorizer {
 
   private final Credential adminCredential;
   private final Supplier<ClusterState> stateSupplier;
+  private final KeyExpiry expiry;
 
   /** Keyed by identity, so a replaced or deleted resource can never be found here again. */
   private final LoadingCache<Resource, Credential> parsedCredentials =
@@ -34,11 +35,13 @@ final class CredentialAuthorizer implements Authorizer {
           .weakKeys()
           .build(resource -> Credential.parseStoredJson(resource.getJson()));
 
-  CredentialAuthorizer(String adminSecretHash, Supplier<ClusterState> stateSupplier) {
+  CredentialAuthorizer(
+      String adminSecretHash, Supplier<ClusterState> stateSupplier, KeyExpiry expiry) {
     this.adminCredential =
         new Credential(
-            adminSecretHash, Json.MAPPER.readTree(ADMIN_GRANTS), Credential.NO_EXPIRATION);
+            adminSecretHash, Json.MAPPER.readTree(ADMIN_GRANTS), Credential.Expiration.NEVER);
     this.stateSupplier = stateSupplier;
+    this.expiry = expiry;
   }
 
   @Override
@@ -53,7 +56,10 @@ final class CredentialAuthorizer implements Authorizer {
           ErrorCode.UNAUTHENTICATED, "the request needs an ApiKey or Basic Authorization header");
     }
     Credential credential = findCredential(key.name());
-    if (credential == null || !credential.acceptsKey(key, System.currentTimeMillis())) {
+    if (credential == null
+        || !credential.matchesKey(key)
+        || expiry.isExpired(
+            key.name(), credential.getExpiration(), stateSupplier.get().cluster())) {
       // The name is not repeated, because a misconfigured client may have sent its secret there.
       throw new ConvoyException(
           ErrorCode.UNAUTHENTICATED, "the credential is unknown, incorrect or expired");

@@ -18,6 +18,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,12 +98,6 @@ public final class SecurityModule {
     return httpTls;
   }
 
-  public Authorizer createAuthorizer(MetadataService metadata) {
-    return adminSecretHash == null
-        ? Authorizer.ALLOW_ALL
-        : new CredentialAuthorizer(adminSecretHash, metadata::getState);
-  }
-
   /**
    * Returns whether the authorizer looks the key of {@code authorizationHeader} up in the catalog.
    */
@@ -111,9 +107,24 @@ public final class SecurityModule {
     return key != null && !key.name().equals(ApiKey.ADMIN_NAME);
   }
 
-  /** Keys can be created while authentication is off, to prepare clients for turning it on. */
-  public void registerRoutes(Router router, MetadataService metadata) {
-    new ApiKeyEndpoints(metadata).registerRoutes(router);
+  /**
+   * Registers the routes of API keys, and returns their authorizer. Keys can be created while
+   * authentication is off, to prepare clients for turning it on.
+   *
+   * @param clusterMillis the median of the controllers' wall clocks
+   */
+  public Authorizer startAuthorizer(
+      Router router, MetadataService metadata, LongSupplier clusterMillis) {
+    var expiry =
+        new KeyExpiry(
+            System::currentTimeMillis,
+            clusterMillis,
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    metadata.addListener(expiry);
+    new ApiKeyEndpoints(metadata, expiry).registerRoutes(router);
+    return adminSecretHash == null
+        ? Authorizer.ALLOW_ALL
+        : new CredentialAuthorizer(adminSecretHash, metadata::getState, expiry);
   }
 
   private static SslContext loadHttpTls(SecurityConfig config) throws IOException {

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Route;
+import dev.convoy.server.security.Credential.Expiration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -30,11 +31,12 @@ class CredentialAuthorizerTest {
   private final String header = "ApiKey " + key.encode();
   private ClusterState state = ClusterState.EMPTY;
   private final CredentialAuthorizer authorizer =
-      new CredentialAuthorizer(adminKey.computeHash(), () -> state);
+      new CredentialAuthorizer(
+          adminKey.computeHash(), () -> state, new KeyExpiry(() -> 1, () -> 1, () -> 0));
 
   @Test
   void aQueryThatWritesNeedsBothPrivilegesOnTheSameName() {
-    storeKey(GRANTS, Credential.NO_EXPIRATION);
+    storeKey(GRANTS, Expiration.NEVER);
     assertThat(authorizeRequest(header, Privilege.READ_AND_WRITE, "/{target}/_delete_by_query"))
         .accepts("own")
         .rejects("events-1");
@@ -44,8 +46,7 @@ class CredentialAuthorizerTest {
   @CsvSource({"*,true", "convoy-conflicts,true", "c*,false", "*-*,false"})
   void noNarrowerWildcardCoversTheConflictStream(String pattern, boolean expected) {
     storeKey(
-        "[{\"names\": [\"%s\"], \"privileges\": [\"read\"]}]".formatted(pattern),
-        Credential.NO_EXPIRATION);
+        "[{\"names\": [\"%s\"], \"privileges\": [\"read\"]}]".formatted(pattern), Expiration.NEVER);
     assertThat(authorizeRequest(header, Privilege.READ, "/_search").test("convoy-conflicts"))
         .isEqualTo(expected);
   }
@@ -60,8 +61,7 @@ class CredentialAuthorizerTest {
   })
   void recoveredIndexHasThePrivilegesOfItsOriginalName(String pattern, boolean expected) {
     storeKey(
-        "[{\"names\": [\"%s\"], \"privileges\": [\"read\"]}]".formatted(pattern),
-        Credential.NO_EXPIRATION);
+        "[{\"names\": [\"%s\"], \"privileges\": [\"read\"]}]".formatted(pattern), Expiration.NEVER);
     String suffix = "-recovered-0123456789abcdef-e2";
     assertThat(List.of("payroll" + suffix, "payroll" + suffix + suffix))
         .map(authorizeRequest(header, Privilege.READ, "/_search")::test)
@@ -70,7 +70,7 @@ class CredentialAuthorizerTest {
 
   @Test
   void restoredClusterAcceptsOnlyTheAdminSecret() {
-    storeKey(GRANTS, Credential.NO_EXPIRATION);
+    storeKey(GRANTS, Expiration.NEVER);
     MetadataDelta.Builder restore = MetadataDelta.newBuilder().setVersion(2);
     restore.getClusterBuilder().getBootBuilder().setMayLackRevocation(true);
     state = state.apply(restore.build());
@@ -82,7 +82,7 @@ class CredentialAuthorizerTest {
 
   @Test
   void limitsEachPrivilegeToItsPatterns() {
-    storeKey(GRANTS, Credential.NO_EXPIRATION);
+    storeKey(GRANTS, Expiration.NEVER);
     assertThat(authorizeRequest(header, Privilege.WRITE, "/_bulk"))
         .accepts("events-1", "own")
         .rejects("events", "other");
@@ -98,7 +98,7 @@ class CredentialAuthorizerTest {
 
   @Test
   void rejectsMissingMalformedAndIncorrectCredentials() {
-    storeKey(GRANTS, Credential.NO_EXPIRATION);
+    storeKey(GRANTS, Expiration.NEVER);
     for (String invalid :
         Arrays.asList(
             null,
@@ -117,9 +117,9 @@ class CredentialAuthorizerTest {
 
   @Test
   void rejectsExpiredAndDeletedKeysThatWereUsedBefore() {
-    Resource resource = storeKey(GRANTS, Credential.NO_EXPIRATION);
+    Resource resource = storeKey(GRANTS, Expiration.NEVER);
     assertThat(authorizeRequest(header, Privilege.WRITE, "/_bulk")).accepts("own");
-    storeKey(GRANTS, 1);
+    storeKey(GRANTS, new Expiration(1, "other", 0));
     assertThat(getErrorStatus(header, Privilege.WRITE)).isEqualTo(401);
     state =
         state.apply(MetadataDelta.newBuilder().setVersion(2).addRemovedResources(resource).build());
@@ -145,13 +145,13 @@ class CredentialAuthorizerTest {
       })
   void rejectsGrantsThatItCannotEnforce(String grants) {
     ConvoyException error =
-        catchThrowableOfType(ConvoyException.class, () -> storeKey(grants.replace('\'', '"'), 1));
+        catchThrowableOfType(
+            ConvoyException.class, () -> storeKey(grants.replace('\'', '"'), Expiration.NEVER));
     assertThat(error.getStatus()).isEqualTo(400);
   }
 
-  private Resource storeKey(String grants, long expirationMillis) {
-    var credential =
-        new Credential(key.computeHash(), Json.MAPPER.readTree(grants), expirationMillis);
+  private Resource storeKey(String grants, Expiration expiration) {
+    var credential = new Credential(key.computeHash(), Json.MAPPER.readTree(grants), expiration);
     Resource resource =
         Resource.newBuilder()
             .setKind(Resource.Kind.CREDENTIAL)
