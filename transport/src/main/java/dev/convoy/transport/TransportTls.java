@@ -8,10 +8,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PublicKey;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Set;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLSession;
 
 /**
@@ -20,9 +23,13 @@ import javax.net.ssl.SSLSession;
  *
  * @param trustedClusters the clusters that get unlimited access with a certificate of an authority
  *     which Convoy did not generate. Such an authority may give any of its users an OU.
+ * @param revokedKeys the keys whose holders are refused, as clients and as servers
  */
 public record TransportTls(
-    SslContext serverContext, SslContext clientContext, Set<String> trustedClusters) {
+    SslContext serverContext,
+    SslContext clientContext,
+    Set<String> trustedClusters,
+    Set<PublicKey> revokedKeys) {
   /** Starts the common name of an authority that {@code convoy security init} generated. */
   public static final String GENERATED_AUTHORITY_PREFIX = "Convoy CA ";
 
@@ -60,12 +67,27 @@ public record TransportTls(
             .endpointIdentificationAlgorithm("HTTPS")
             .protocols(PROTOCOL)
             .build(),
-        trustedClusters);
+        trustedClusters,
+        Set.of());
+  }
+
+  /** Returns a configuration that refuses the certificates in the PEM file {@code certificates}. */
+  public TransportTls withRevocations(Path certificates) throws IOException, CertificateException {
+    try (InputStream input = Files.newInputStream(certificates)) {
+      Set<PublicKey> keys =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(Certificate::getPublicKey)
+              .collect(Collectors.toUnmodifiableSet());
+      return new TransportTls(serverContext, clientContext, trustedClusters, keys);
+    }
   }
 
   /** Returns {@code claimed} with the follow scope in its certificate. */
   Peer authenticatePeer(SSLSession session, Peer claimed) throws IOException, CertificateException {
     var identity = new CertificateIdentity((X509Certificate) session.getPeerCertificates()[0]);
+    if (revokedKeys.contains(identity.certificate().getPublicKey())) {
+      throw identity.createError("is in [security.revoked_certificates]");
+    }
     identity.verifyClaim(claimed.cluster(), claimed.node());
     FollowScope scope = identity.getFollowScope();
     if (!scope.isLimited()

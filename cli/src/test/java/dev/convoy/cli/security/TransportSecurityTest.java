@@ -68,7 +68,9 @@ class TransportSecurityTest {
         SslContextBuilder.forClient().trustManager(directory.resolve("ca.crt").toFile()).build();
     assertThat(
             listDeliveredActions(
-                "home", new TransportTls(home.serverContext(), anonymous, Set.of()), home))
+                "home",
+                new TransportTls(home.serverContext(), anonymous, Set.of(), Set.of()),
+                home))
         .isEmpty();
   }
 
@@ -115,6 +117,19 @@ class TransportSecurityTest {
     TransportTls foreign = SecurityModule.loadTransportTls(files, "home", "node", Set.of());
     assertThat(listDeliveredActions("home", foreign, home)).isEmpty();
     assertThat(listDeliveredActions("home", home, foreign)).isEmpty();
+  }
+
+  @Test
+  void refusesARevokedClientOrServerButNotItsReplacement() throws Exception {
+    TransportTls stolen = generateTls("east", HOST, 1);
+    TransportTls revoking = home.withRevocations(directory.resolve("east/node/node.crt"));
+    assertThat(listDeliveredActions("east", stolen, revoking)).isEmpty();
+    assertThat(listDeliveredActions("east", generateTls("east", HOST, 1), revoking)).isNotEmpty();
+    assertThat(listDeliveredActions("home", revoking, home)).isNotEmpty();
+    assertThat(
+            listDeliveredActions(
+                "home", home.withRevocations(directory.resolve("home/node/node.crt")), home))
+        .isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code security} section. Each protection is on if the node listens beyond loopback or has a
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
  * @param directory holds the files that {@code convoy security init} generated for this node
  * @param trustedClusters further clusters that may connect with a certificate of a foreign
  *     authority
+ * @param revokedCertificates a PEM file of the node certificates to refuse
  */
 public record SecurityConfig(
     boolean transportTls,
@@ -22,7 +24,8 @@ public record SecurityConfig(
     Path directory,
     Path httpCertificate,
     Path httpPrivateKey,
-    List<String> trustedClusters) {
+    List<String> trustedClusters,
+    @Nullable Path revokedCertificates) {
   public static final String AUTHORITY_FILE = "ca.crt";
   public static final String CERTIFICATE_FILE = "node.crt";
   public static final String PRIVATE_KEY_FILE = "node.key";
@@ -49,7 +52,10 @@ public record SecurityConfig(
             Stream.of(section.getString("trusted_clusters", "").split(",", -1))
                 .map(String::strip)
                 .filter(name -> !name.isEmpty())
-                .toList());
+                .toList(),
+            section.hasKey("revoked_certificates")
+                ? section.getPath("revoked_certificates", directory, "")
+                : null);
     if (!hasDirectory && (config.transportTls || config.httpTls || config.authentication)) {
       throw section.createError(
           "directory",

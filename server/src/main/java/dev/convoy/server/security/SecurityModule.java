@@ -37,11 +37,13 @@ public final class SecurityModule {
     Set<String> trustedClusters = new HashSet<>(config.trustedClusters());
     trustedClusters.add(node.clusterName());
     trustedClusters.addAll(node.remoteStores().keySet());
-    transportTls =
+    TransportTls tls =
         config.transportTls()
             ? loadTransportTls(
                 config.directory(), node.clusterName(), node.nodeName(), trustedClusters)
             : null;
+    Path revoked = config.revokedCertificates();
+    transportTls = tls == null || revoked == null ? tls : tls.withRevocations(revoked);
     httpTls = config.httpTls() ? loadHttpTls(config) : null;
     adminSecretHash =
         config.authentication()
