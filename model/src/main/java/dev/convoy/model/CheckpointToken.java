@@ -35,6 +35,9 @@ public record CheckpointToken(
     List<IndexOrigin> indexOrigins,
     boolean hasPositions,
     boolean hasUnmergedDeletes) {
+  /** No cluster is in this epoch, so its token makes a read wait for every acknowledged write. */
+  public static final long NO_EPOCH = 0;
+
   private static final int POSITIONS_VERSION = 1;
   private static final int MARKS_VERSION = 2;
   private static final int UNMERGED_DELETES_VERSION = 3;

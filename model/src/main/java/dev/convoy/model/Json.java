@@ -55,4 +55,19 @@ public final class Json {
       depth += (token.isStructStart() ? 1 : 0) - (token.isStructEnd() ? 1 : 0);
     } while (depth > 0 && parser.nextToken() != null);
   }
+
+  /** Advances from the start of an object to the value of member {@code name}, if it has one. */
+  public static boolean seekMember(JsonParser parser, String name) {
+    if (!parser.isExpectedStartObjectToken()) {
+      return false;
+    }
+    for (String member = parser.nextName(); member != null; member = parser.nextName()) {
+      parser.nextToken();
+      if (member.equals(name)) {
+        return true;
+      }
+      parser.skipChildren();
+    }
+    return false;
+  }
 }

@@ -92,25 +92,10 @@ public final class EventTimestamps {
     try (JsonParser parser = Json.MAPPER.createParser(buffer, offset, length)) {
       parser.nextToken();
       boolean found =
-          (!isUpdateBody || seekMember(parser, "doc"))
-              && seekMember(parser, Mapping.TIMESTAMP_FIELD);
+          (!isUpdateBody || Json.seekMember(parser, "doc"))
+              && Json.seekMember(parser, Mapping.TIMESTAMP_FIELD);
       return found ? readFirstValue(parser, field) : null;
     }
-  }
-
-  /** Advances from the start of an object to the value of member {@code name}, if it has one. */
-  private static boolean seekMember(JsonParser parser, String name) {
-    if (!parser.isExpectedStartObjectToken()) {
-      return false;
-    }
-    for (String member = parser.nextName(); member != null; member = parser.nextName()) {
-      parser.nextToken();
-      if (member.equals(name)) {
-        return true;
-      }
-      parser.skipChildren();
-    }
-    return false;
   }
 
   /**

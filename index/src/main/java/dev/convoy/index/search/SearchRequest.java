@@ -11,6 +11,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -47,7 +48,7 @@ public record SearchRequest(
     Options options =
         Options.parse(
             "search",
-            body,
+            Options.removeDefaults(body, Map.of("explain", "false")),
             "query",
             "size",
             "sort",

@@ -11,9 +11,10 @@ import java.util.List;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 
 /** The body of an update request. */
-final class UpdateBody {
+public final class UpdateBody {
   private static final int NAME_OVERHEAD_BYTES = 8;
 
   private final SourceObject changes;
@@ -22,7 +23,8 @@ final class UpdateBody {
 
   private UpdateBody(SourceObject body) {
     for (String name : body.getMemberNames()) {
-      if (!List.of("doc", "upsert", "doc_as_upsert", "detect_noop").contains(name)) {
+      if (!List.of("doc", "upsert", "doc_as_upsert", "detect_noop", "if_seq_no", "if_primary_term")
+          .contains(name)) {
         throw createParseError("field [" + name + "] is not supported");
       }
     }
@@ -38,11 +40,39 @@ final class UpdateBody {
 
   static UpdateBody parse(WriteItem item) {
     try {
-      return new UpdateBody(
-          SourceObject.parse(item.buffer(), item.sourceOffset(), item.sourceLength()));
+      SourceObject body =
+          SourceObject.parse(item.buffer(), item.sourceOffset(), item.sourceLength());
+      checkCondition(body, "if_seq_no", item.ifSeqNo());
+      checkCondition(body, "if_primary_term", item.ifPrimaryTerm());
+      return new UpdateBody(body);
     } catch (JacksonException malformed) {
       throw createParseError(Json.describeError(malformed));
     }
+  }
+
+  /**
+   * Returns the {@code if_seq_no} or {@code if_primary_term} in a body, where the high-level Java
+   * clients put them, or null. The primary reports a malformed body.
+   */
+  public static @Nullable String findCondition(byte[] body, int offset, String name) {
+    try (JsonParser parser = Json.MAPPER.createParser(body, offset, body.length - offset)) {
+      parser.nextToken();
+      return Json.seekMember(parser, name) ? parser.getString() : null;
+    } catch (JacksonException malformed) {
+      return null;
+    }
+  }
+
+  private static void checkCondition(SourceObject body, String name, long itemValue) {
+    String text = findText(body, name);
+    if (text != null && !text.equals(Long.toString(itemValue))) {
+      throw createParseError("field [" + name + "] differs from the parameter of that name");
+    }
+  }
+
+  private static @Nullable String findText(SourceObject body, String name) {
+    byte[] json = body.findValue(List.of(name));
+    return json == null ? null : new String(json, StandardCharsets.UTF_8);
   }
 
   /** Returns the source to index if the document does not exist, or null if that is an error. */
@@ -92,10 +122,10 @@ final class UpdateBody {
   }
 
   private static boolean readBoolean(SourceObject body, String name, boolean defaultValue) {
-    byte[] json = body.findValue(List.of(name));
+    String json = findText(body, name);
     return json == null
         ? defaultValue
-        : switch (new String(json, StandardCharsets.UTF_8)) {
+        : switch (json) {
           case "true", "\"true\"" -> true;
           case "false", "\"false\"" -> false;
           default -> throw createParseError("field [" + name + "] must be true or false");

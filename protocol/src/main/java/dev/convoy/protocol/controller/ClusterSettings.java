@@ -25,6 +25,7 @@ public final class ClusterSettings {
   private static final String MAX_SHARDS = "cluster.max_shards";
   private static final String UNDELETE_PERIOD = "cluster.undelete.period";
   private static final String FOLLOWER_WRITES = "cluster.follower_writes";
+  private static final String BULK_CHECKPOINT = "cluster.bulk_response.include_checkpoint";
   private static final String AUTO_CREATE = "action.auto_create_index";
   private static final String DESTRUCTIVE_REQUIRES_NAME = "action.destructive_requires_name";
   private static final String DEFAULT_MAX_STALENESS = "cluster.search.default_max_staleness";
@@ -45,6 +46,7 @@ public final class ClusterSettings {
           Map.entry(CONCURRENT_RECOVERIES, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(FOLLOWER_WRITES, Settings.requireOneOf("forward", "reject")),
           Map.entry(StoreOwnership.OWNER_SETTING, (_, uuid) -> Names.checkResourceName(uuid)),
+          Map.entry(BULK_CHECKPOINT, Settings.requireOneOf("true", "false")),
           Map.entry(REBALANCE, Settings.requireOneOf("all", "none")),
           Map.entry(TARGET_SHARD_RATE, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(MAX_SHARDS, Settings.requireInteger(1, Integer.MAX_VALUE)),
@@ -83,6 +85,11 @@ public final class ClusterSettings {
   public static @Nullable Duration findDefaultMaxStaleness(ClusterInfo cluster) {
     String value = cluster.getSettingsOrDefault(DEFAULT_MAX_STALENESS, "");
     return value.isEmpty() ? null : Quantities.parseStoredDuration(DEFAULT_MAX_STALENESS, value);
+  }
+
+  /** Returns whether the body of a bulk response may have the key {@code _checkpoint}. */
+  public static boolean includesBulkCheckpoint(ClusterInfo cluster) {
+    return Boolean.parseBoolean(cluster.getSettingsOrDefault(BULK_CHECKPOINT, "true"));
   }
 
   public static boolean areFollowerWritesForwarded(ClusterInfo cluster) {

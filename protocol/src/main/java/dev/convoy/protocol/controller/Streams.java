@@ -20,8 +20,7 @@ public final class Streams {
     if (Names.isUsed(transaction.getState(), name)) {
       return;
     }
-    IndexTemplate template = IndexTemplate.findMatching(transaction.getState(), name);
-    if (template != null && template.createsStream()) {
+    if (hasTemplate(transaction.getState(), name)) {
       create(transaction, name);
     } else if (ClusterSettings.isAutoCreateEnabled(transaction.getCluster())) {
       Indices.create(transaction, CreateIndex.newBuilder().setName(name).build());
@@ -187,5 +186,11 @@ public final class Streams {
       throw ConvoyException.indexNotFound(name);
     }
     return stream;
+  }
+
+  /** Returns whether a write to the unused {@code name} would create a stream. */
+  public static boolean hasTemplate(ClusterState state, String name) {
+    IndexTemplate template = IndexTemplate.findMatching(state, name);
+    return template != null && template.createsStream();
   }
 }

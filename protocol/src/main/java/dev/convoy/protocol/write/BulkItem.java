@@ -8,6 +8,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One item of a write request, from parsing to its result. One thread at a time changes it. */
@@ -23,6 +24,7 @@ public final class BulkItem {
   private @Nullable Destination destination;
   private @Nullable WriteResult result;
   private @Nullable String forwardedTo;
+  private Map<TargetRequirement, Boolean> requirements = Map.of();
 
   /** The shard that gave an item its result. {@code shardId} is the one of its generated ids. */
   public record Destination(String indexName, ShardId shardId, int voterCount) {}
@@ -68,6 +70,15 @@ public final class BulkItem {
 
   public WriteItem getWrite() {
     return write;
+  }
+
+  /** Returns the requirements that the item's action line sets or lifts. */
+  public Map<TargetRequirement, Boolean> getRequirements() {
+    return requirements;
+  }
+
+  public void setRequirements(Map<TargetRequirement, Boolean> newRequirements) {
+    requirements = newRequirements;
   }
 
   /** Returns null if the item failed before it was routed. */

@@ -15,6 +15,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.rest.CatalogEndpoints;
 import dev.convoy.server.rest.TargetResolver;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,10 +32,7 @@ final class HealthEndpoint {
   }
 
   void registerRoutes(Router router) {
-    router.add(
-        "GET",
-        "/_cluster/health|/_cluster/health/{target}",
-        Privilege.READ,
+    Set<String> parameters =
         Route.addParameters(
             CatalogEndpoints.TIMEOUT_PARAMETERS,
             "level",
@@ -43,8 +41,10 @@ final class HealthEndpoint {
             "wait_for_status",
             "wait_for_nodes",
             "wait_for_no_initializing_shards",
-            "wait_for_no_relocating_shards"),
-        this::getHealth);
+            "wait_for_no_relocating_shards");
+    // Shippers check the health with their own key. It covers the indices that the key may read.
+    router.add("GET", "/_cluster/health", Privilege.AUTHENTICATED, parameters, this::getHealth);
+    router.add("GET", "/_cluster/health/{target}", Privilege.READ, parameters, this::getHealth);
   }
 
   private CompletableFuture<RestResponse> getHealth(RestRequest request) {

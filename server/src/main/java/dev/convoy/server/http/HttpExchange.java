@@ -128,6 +128,11 @@ final class HttpExchange implements RequestContext {
   }
 
   @Override
+  public ClientDialect getClientDialect() {
+    return ClientDialect.fromUserAgent(head.headers().get(HttpHeaderNames.USER_AGENT, ""));
+  }
+
+  @Override
   public boolean retriesOnlyWholeRequests() {
     return RsyslogRetries.isSentByRsyslog(head);
   }

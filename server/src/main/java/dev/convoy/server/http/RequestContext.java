@@ -37,6 +37,10 @@ public interface RequestContext {
     return null;
   }
 
+  default ClientDialect getClientDialect() {
+    return ClientDialect.STANDARD;
+  }
+
   /** Returns whether the client retries whole requests, and would discard a failed bulk item. */
   default boolean retriesOnlyWholeRequests() {
     return false;

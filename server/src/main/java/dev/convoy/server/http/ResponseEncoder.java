@@ -127,12 +127,11 @@ final class ResponseEncoder implements AutoCloseable {
     HttpHeaders headers = message.headers();
     headers.set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
     headers.set("x-content-type-options", "nosniff");
+
     if (compressor != null) {
       headers.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
     }
-    if (!response.warning().isEmpty()) {
-      headers.set(HttpHeaderNames.WARNING, "299 Convoy \"" + response.warning() + "\"");
-    }
+    response.headers().forEach(headers::set);
     if (response.status() == 429) {
       headers.setInt("Retry-After", 1);
     } else if (response.status() == 401) {

@@ -1,8 +1,11 @@
 package dev.convoy.server.http;
 
+import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -11,19 +14,32 @@ import tools.jackson.databind.JsonNode;
  * A response whose body is the first {@code length} bytes of {@code buffer}. The server applies
  * {@code pretty}, {@code filter_path} and the Elasticsearch media types to JSON bodies.
  *
- * @param warning the text of a {@code Warning} header, without quotes or backslashes, or ""
+ * @param headers the headers that only this response has
  */
 public record RestResponse(
-    int status, String contentType, byte[] buffer, int length, String warning) {
+    int status, String contentType, byte[] buffer, int length, Map<String, String> headers) {
   public static final String JSON_TYPE = "application/json; charset=UTF-8";
   public static final String TEXT_TYPE = "text/plain; charset=UTF-8";
 
   public RestResponse(int status, String contentType, byte[] buffer, int length) {
-    this(status, contentType, buffer, length, "");
+    this(status, contentType, buffer, length, Map.of());
   }
 
+  /** {@code text} must have no quotes or backslashes. */
   public RestResponse withWarning(String text) {
-    return new RestResponse(status, contentType, buffer, length, text);
+    return withHeader("Warning", "299 Convoy \"" + text + "\"");
+  }
+
+  /** Proxies refuse a response whose headers exceed their buffer, which is often 4 KiB. */
+  private static final int MAX_CHECKPOINT_LENGTH = 2048;
+
+  /** Adds the header for {@code token}. A long token is replaced by one that covers every write. */
+  public RestResponse withCheckpoint(String token) {
+    return withHeader(
+        "X-Convoy-Checkpoint",
+        token.length() <= MAX_CHECKPOINT_LENGTH
+            ? token
+            : new CheckpointToken(CheckpointToken.NO_EPOCH, Map.of()).toString());
   }
 
   public static RestResponse ofJson(JsonNode body) {
@@ -62,5 +78,11 @@ public record RestResponse(
   public static RestResponse ofError(Throwable failure) {
     ConvoyException error = RestErrors.translate(failure);
     return ofJson(error.getStatus(), RestErrors.formatResponse(error));
+  }
+
+  private RestResponse withHeader(String name, String value) {
+    var extended = new HashMap<>(headers);
+    extended.put(name, value);
+    return new RestResponse(status, contentType, buffer, length, extended);
   }
 }

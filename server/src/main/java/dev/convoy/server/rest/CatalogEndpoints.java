@@ -91,8 +91,11 @@ public final class CatalogEndpoints {
         "GET",
         patterns,
         Privilege.READ,
-        Route.addParameters(TARGET_PARAMETERS, "flat_settings", "local"),
+        Route.addParameters(TARGET_PARAMETERS, "flat_settings", "local", "include_defaults"),
         request -> {
+          if (request.getBoolean("include_defaults", false)) {
+            throw ConvoyException.illegalArgument("[include_defaults] must be [false]");
+          }
           BiConsumer<IndexInfo, ObjectNode> formatter = view.createFormatter(request);
           List<IndexInfo> indices = TargetResolver.resolveIndices(metadata.getState(), request);
           return RestResponse.generateJson(

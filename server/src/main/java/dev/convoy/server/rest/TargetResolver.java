@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TargetResolver {
   /** The query parameters that the resolver reads. */
+  /** No index is throttled, so {@code ignore_throttled} has no effect. */
   public static final Set<String> PARAMETERS =
-      Set.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+      Set.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
 
   private static final LoadingCache<Resource, List<String>> ALIAS_TARGETS =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(Aliases::listTargets);

@@ -47,11 +47,6 @@ record DeleteByQueryEndpoint(
   private static final Duration KEEP_ALIVE = Duration.ofMinutes(15);
   private static final byte[] NO_SOURCE = new byte[0];
 
-  /**
-   * A position of an epoch that no cluster is in makes a read wait for every acknowledged write.
-   */
-  private static final long NO_EPOCH = 0;
-
   /** See {@link LeaderForwarder#write}. */
   @FunctionalInterface
   interface Writer {
@@ -72,6 +67,7 @@ record DeleteByQueryEndpoint(
                 "max_docs",
                 "scroll_size",
                 "slices",
+                "requests_per_second",
                 "refresh",
                 "wait_for_completion"),
             request -> routes.executor().admit(() -> new Deletion(this, request).start()));
@@ -86,7 +82,8 @@ record DeleteByQueryEndpoint(
     private final boolean refreshes;
     private final boolean allowsIncomplete;
     private final int maxDocuments;
-    private final CheckpointToken.Builder token = new CheckpointToken.Builder(NO_EPOCH);
+    private final CheckpointToken.Builder token =
+        new CheckpointToken.Builder(CheckpointToken.NO_EPOCH);
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private final Map<String, Long> pinnedUuidsByName = new HashMap<>();
     private int status = 200;
@@ -99,11 +96,19 @@ record DeleteByQueryEndpoint(
       if (!request.getBoolean("wait_for_completion", true)) {
         throw ConvoyException.illegalArgument("[wait_for_completion] must be [true]");
       }
-      ObjectNode body = SearchParameters.buildBodyWithOneQuery(request);
+      if (!request.getParameter("requests_per_second", "-1").matches("-1(\\.0)?")) {
+        throw ConvoyException.illegalArgument("[requests_per_second] must be [-1]");
+      }
+      int batchSize = request.getInt("scroll_size", DEFAULT_BATCH_SIZE);
+      var body =
+          (ObjectNode)
+              Options.removeDefaults(
+                  SearchParameters.buildBodyWithOneQuery(request),
+                  Map.of("_source", "false", "size", Integer.toString(batchSize)));
       Options options =
           SearchParameters.parseWithParameters(request, body, "query", "conflicts", "max_docs");
       ObjectNode search = Json.MAPPER.createObjectNode().put("sort", "_doc").put("_source", false);
-      search.put("size", request.getInt("scroll_size", DEFAULT_BATCH_SIZE));
+      search.put("size", batchSize);
       this.services = services;
       this.request = request;
 
@@ -158,7 +163,7 @@ record DeleteByQueryEndpoint(
 
     /** Covers every searched shard, since an earlier request may have deleted the matches there. */
     private CompletableFuture<Scroll> refreshShards(Scroll scroll) {
-      var positions = new CheckpointToken.Builder(NO_EPOCH);
+      var positions = new CheckpointToken.Builder(CheckpointToken.NO_EPOCH);
       positions.addToken(token.build(/* usesMarks= */ true));
       scroll
           .pointInTime()
@@ -319,7 +324,8 @@ record DeleteByQueryEndpoint(
               .put("throttled_until_millis", 0)
               .put("_checkpoint", checkpoint.toString());
       response.putObject("retries").put("bulk", 0).put("search", 0);
-      return RestResponse.ofJson(status, response.set("failures", failures));
+      return RestResponse.ofJson(status, response.set("failures", failures))
+          .withCheckpoint(checkpoint.toString());
     }
   }
 }

@@ -40,17 +40,33 @@ record GetEndpoints(ReadCoordinator coordinator) {
           Route.addParameters(ReadOptions.PARAMETERS, "realtime", "refresh"),
           SearchParameters.SOURCE_PARAMETERS.toArray(String[]::new));
 
+  /** The version -3 matches any. */
+  private static final Map<String, String> DOCUMENT_DEFAULTS =
+      Map.of(
+          "_type",
+          "null",
+          "routing",
+          "null",
+          "stored_fields",
+          "null",
+          "version",
+          "-3",
+          "version_type",
+          "\"internal\"");
+
   /** One requested document. Each attempt resolves it again. */
   private static final class Item {
     final String target;
     final String id;
     final SourceFilter source;
+    final boolean hasType;
     String indexName;
     GetRead.@Nullable Key key;
     @Nullable StoredDocument document;
     @Nullable ConvoyException error;
 
-    Item(String target, String id, SourceFilter source) {
+    Item(RestRequest request, String target, String id, SourceFilter source) {
+      this.hasType = request.context().getClientDialect().requiresType();
       this.target = target;
       this.indexName = target;
       this.id = id;
@@ -75,7 +91,8 @@ record GetEndpoints(ReadCoordinator coordinator) {
   private CompletableFuture<RestResponse> getOne(
       RestRequest request, BiFunction<Item, CompletedRead<?>, RestResponse> renderer) {
     SourceFilter source = SourceFilter.parse(SearchParameters.buildSourceOption(request));
-    var item = new Item(request.getParameter("target"), request.getParameter("id"), source);
+    var item =
+        new Item(request, request.getParameter("target"), request.getParameter("id"), source);
     return readItems(
         request,
         List.of(item),
@@ -111,9 +128,12 @@ record GetEndpoints(ReadCoordinator coordinator) {
     String target = request.findParameter("target");
     List<Item> items = new ArrayList<>();
     for (JsonNode node : documents) {
-      Options document = Options.parse("docs", node, "_index", "_id", "_source");
+      Options document =
+          Options.parse(
+              "docs", Options.removeDefaults(node, DOCUMENT_DEFAULTS), "_index", "_id", "_source");
       items.add(
           new Item(
+              request,
               target == null ? document.getString("_index") : document.getString("_index", target),
               document.getString("_id"),
               document.has("_source")
@@ -246,6 +266,9 @@ record GetEndpoints(ReadCoordinator coordinator) {
     JsonGenerator json = output.getGenerator();
     StoredDocument document = item.document;
     json.writeStringProperty("_index", item.indexName);
+    if (item.hasType) {
+      json.writeStringProperty("_type", "_doc");
+    }
     json.writeStringProperty("_id", item.id);
     if (item.error != null) {
       json.writePOJOProperty("error", RestErrors.formatResponse(item.error).get("error"));

@@ -89,7 +89,12 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
         ReadRoutes.deriveRequest(request, item.parameters, request.receivedNanos());
     budget.checkDeadline();
     return CompletableFuture.completedFuture(item)
-        .thenCompose(_ -> endpoints.search(itemRequest, item.body, Map.of("status", 200)))
+        .thenCompose(
+            _ ->
+                endpoints.search(
+                    itemRequest,
+                    WrapperQueries.expandBody(request, item.body),
+                    Map.of("status", 200)))
         .exceptionally(RestResponse::ofError)
         .thenApply(
             response -> {
@@ -182,9 +187,10 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
   }
 
   private static Map<String, String> parseHeader(ObjectNode line) {
-    Options header = Options.parse("_msearch header", line, HEADER_KEYS.toArray(String[]::new));
+    JsonNode keys = Options.removeDefaults(line, Map.of("types", "[]"));
+    Options header = Options.parse("_msearch header", keys, HEADER_KEYS.toArray(String[]::new));
     Map<String, String> parameters = new HashMap<>();
-    for (String key : line.propertyNames()) {
+    for (String key : keys.propertyNames()) {
       List<String> values = header.getStrings(key);
       if (!values.isEmpty()) {
         parameters.put(key.equals("index") ? "target" : key, String.join(",", values));

@@ -75,7 +75,7 @@ final class SearchParameters {
         throw ConvoyException.illegalArgument("parameter [" + name + "] requires [q]");
       }
     }
-    ObjectNode body = NumericIds.parseBody(request);
+    ObjectNode body = WrapperQueries.expandBody(request, NumericIds.parseBody(request));
     for (Map.Entry<String, String> parameter : request.parameters().entrySet()) {
       String name = parameter.getKey();
       if (BODY_PARAMETERS.contains(name)) {

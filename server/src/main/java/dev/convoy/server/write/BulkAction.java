@@ -1,9 +1,12 @@
 package dev.convoy.server.write;
 
+import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.WriteItem;
+import dev.convoy.protocol.write.TargetRequirement;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ final class BulkAction {
   @Nullable String id;
   long ifSeqNo = WriteItem.UNCONDITIONAL;
   long ifPrimaryTerm = WriteItem.UNCONDITIONAL;
+  Map<TargetRequirement, Boolean> requirements = Map.of();
 
   /** Why the line is invalid, or null. */
   @Nullable String problem;
@@ -51,7 +55,7 @@ final class BulkAction {
       }
       if (firstKey != null && parser.nextToken() == JsonToken.START_OBJECT) {
         action.readParameters(parser);
-        if (parser.nextToken() == JsonToken.END_OBJECT) {
+        if (skipAttemptCount(parser) == JsonToken.END_OBJECT) {
           if (parser.nextToken() != null) {
             action.problem = "more content follows the action; end each line with a line feed";
             return action;
@@ -86,6 +90,13 @@ final class BulkAction {
     return type != null && name != null;
   }
 
+  /** Returns the next token, after the retry counter that winston puts beside an action. */
+  private static JsonToken skipAttemptCount(JsonParser parser) {
+    return "attempts".equals(parser.nextName()) && parser.nextToken() == JsonToken.VALUE_NUMBER_INT
+        ? parser.nextToken()
+        : parser.currentToken();
+  }
+
   private void readParameters(JsonParser parser) {
     for (String key = parser.nextName(); key != null; key = parser.nextName()) {
       parser.nextToken();
@@ -104,6 +115,12 @@ final class BulkAction {
     if (parser.hasToken(JsonToken.VALUE_NULL)) {
       return;
     }
+    if (key.equals("dynamic_templates") && parser.isExpectedStartObjectToken()) {
+      if (!parser.readValueAsTree().propertyNames().isEmpty()) {
+        throw ConvoyException.illegalArgument("parameter [dynamic_templates] must be empty");
+      }
+      return;
+    }
     if (parser.currentToken().isStructStart()) {
       throw ConvoyException.illegalArgument("parameter [" + key + "] must be a simple value");
     }
@@ -114,7 +131,37 @@ final class BulkAction {
       case "_id" -> id = text;
       case "if_seq_no" -> ifSeqNo = parseCondition(key, text);
       case "if_primary_term" -> ifPrimaryTerm = parseCondition(key, text);
+      case "version" -> checkVersion(type, text);
+      case "op_type" -> readOperationType(text);
+      case "require_alias" -> setRequirement(TargetRequirement.ALIAS, text);
+      case "require_data_stream" -> setRequirement(TargetRequirement.DATA_STREAM, text);
       default -> WriteOptions.checkNeutral(key, text);
+    }
+  }
+
+  /** pino turns an {@code index} action into a create this way. */
+  private void readOperationType(String text) {
+    WriteItem.Type requestedType = TYPES_BY_NAME.get(text);
+    if (type == WriteItem.Type.INDEX && requestedType == WriteItem.Type.CREATE) {
+      type = requestedType;
+    } else if (requestedType != type) {
+      throw ConvoyException.illegalArgument(
+          "parameter [op_type] with value [%s] contradicts the action".formatted(text));
+    }
+  }
+
+  private void setRequirement(TargetRequirement requirement, String text) {
+    requirements = new HashMap<>(requirements);
+    requirements.put(requirement, Options.parseBoolean(requirement.getParameterName(), text));
+  }
+
+  /**
+   * The high-level Java clients send a create with the version -4, which stands for no document.
+   */
+  static void checkVersion(WriteItem.@Nullable Type type, @Nullable String text) {
+    if (text != null && !(type == WriteItem.Type.CREATE && text.equals("-4"))) {
+      throw ConvoyException.illegalArgument(
+          "parameter [version] is not supported; use [if_seq_no] and [if_primary_term]");
     }
   }
 

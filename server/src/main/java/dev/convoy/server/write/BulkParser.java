@@ -141,6 +141,7 @@ final class BulkParser {
             sourceOffset,
             sourceLength);
     var item = new BulkItem(Objects.requireNonNullElse(action.target, defaultTarget), write);
+    item.setRequirements(action.requirements);
     if (action.problem != null) {
       item.fail(
           ConvoyException.illegalArgument(

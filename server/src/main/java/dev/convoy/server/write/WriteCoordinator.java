@@ -101,6 +101,10 @@ public final class WriteCoordinator implements Closeable {
     timer.shutdownNow();
   }
 
+  ClusterState getState() {
+    return metadata.getState();
+  }
+
   void registerMetrics(MonitorRegistry monitor) {
     monitor.addCounter("convoy.bulk.requests", requestCount::sum);
     monitor.addCounter("convoy.bulk.primary.requests", primaryRequestCount::sum);

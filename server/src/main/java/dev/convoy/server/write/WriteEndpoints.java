@@ -1,13 +1,18 @@
 package dev.convoy.server.write;
 
+import dev.convoy.index.write.UpdateBody;
 import dev.convoy.model.ByteOrderMark;
 import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.write.BulkItem;
+import dev.convoy.protocol.write.TargetRequirement;
+import dev.convoy.server.http.ClientDialect;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -16,7 +21,9 @@ import dev.convoy.server.http.Router;
 import dev.convoy.server.http.RsyslogRetries;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,7 +38,14 @@ final class WriteEndpoints {
 
   private static final int MAX_BULK_ITEMS = 1_000_000;
   private static final Set<String> PARAMETERS =
-      Set.of("refresh", "timeout", "pipeline", "require_alias", "wait_for_active_shards");
+      Set.of(
+          "refresh",
+          "timeout",
+          "pipeline",
+          "require_alias",
+          "require_data_stream",
+          "version_type",
+          "wait_for_active_shards");
 
   private final WriteCoordinator coordinator;
   private final LeaderForwarder forwarder;
@@ -60,7 +74,7 @@ final class WriteEndpoints {
         "POST|PUT",
         "/{target}/_create/{id}",
         Privilege.WRITE,
-        PARAMETERS,
+        Route.addParameters(PARAMETERS, "version"),
         request -> writeDocument(request, WriteItem.Type.CREATE));
     router.addWithBody(
         "POST",
@@ -100,7 +114,10 @@ final class WriteEndpoints {
               items,
               token,
               TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
-              WriteOptions.isRefreshForced(request));
+              selectFormat(
+                  request,
+                  !ClientDialect.rejectsUnknownKeys(request)
+                      && ClusterSettings.includesBulkCheckpoint(coordinator.getState().cluster())));
         });
   }
 
@@ -109,13 +126,14 @@ final class WriteEndpoints {
     if (sourceLength == 0 && type != WriteItem.Type.DELETE) {
       throw new ConvoyException(ErrorCode.PARSE, "request body is required");
     }
+    BulkAction.checkVersion(type, request.findParameter("version"));
     int sourceOffset = ByteOrderMark.skipMark(request.body(), 0, sourceLength);
     var write =
         new WriteItem(
             type,
             request.findParameter("id"),
-            BulkAction.parseCondition("if_seq_no", request.findParameter("if_seq_no")),
-            BulkAction.parseCondition("if_primary_term", request.findParameter("if_primary_term")),
+            readCondition(request, type, sourceOffset, "if_seq_no"),
+            readCondition(request, type, sourceOffset, "if_primary_term"),
             request.body(),
             sourceOffset,
             sourceLength - sourceOffset);
@@ -123,7 +141,14 @@ final class WriteEndpoints {
     return writeItems(
         request,
         List.of(item),
-        token -> WriteResponses.formatDocument(item, token, WriteOptions.isRefreshForced(request)));
+        token -> WriteResponses.formatDocument(item, token, selectFormat(request, true)));
+  }
+
+  private static WriteResponses.Format selectFormat(RestRequest request, boolean hasCheckpoint) {
+    return new WriteResponses.Format(
+        WriteOptions.isRefreshForced(request),
+        request.context().getClientDialect().requiresType(),
+        hasCheckpoint);
   }
 
   private CompletableFuture<RestResponse> writeItems(
@@ -132,6 +157,7 @@ final class WriteEndpoints {
       Function<CheckpointToken, RestResponse> formatter) {
     WriteOptions options = WriteOptions.fromRequest(request);
     items.forEach(this::failIfOversized);
+    failUnmetRequirements(request, items);
     long reservedBytes = (long) items.size() * ITEM_OVERHEAD_BYTES;
     itemBudget.reserve(reservedBytes);
     Executor executor = coordinator.selectExecutor(items.size(), request.executor());
@@ -143,6 +169,24 @@ final class WriteEndpoints {
               return formatter.apply(token);
             })
         .whenComplete((_, _) -> itemBudget.release(reservedBytes));
+  }
+
+  /** An item's own requirement replaces that of the request. */
+  private void failUnmetRequirements(RestRequest request, List<BulkItem> items) {
+    ClusterState state = coordinator.getState();
+    for (TargetRequirement requirement : TargetRequirement.values()) {
+      boolean isDefault = request.getBoolean(requirement.getParameterName(), false);
+      Map<String, Boolean> isMetByTarget = new HashMap<>();
+      for (BulkItem item : items) {
+        if (item.getResult() == null
+            && item.getRequirements().getOrDefault(requirement, isDefault)
+            && item.getWrite().type() != WriteItem.Type.DELETE
+            && !isMetByTarget.computeIfAbsent(
+                item.getTarget(), name -> requirement.isMet(state, name))) {
+          item.fail(requirement.createError(state, item.getTarget()));
+        }
+      }
+    }
   }
 
   private void failIfOversized(BulkItem item) {
@@ -196,6 +240,16 @@ final class WriteEndpoints {
             "repeat the bulk, since an item failed: " + error.getReason());
       }
     }
+  }
+
+  private static long readCondition(
+      RestRequest request, WriteItem.Type type, int sourceOffset, String name) {
+    String text = request.findParameter(name);
+    return BulkAction.parseCondition(
+        name,
+        text == null && type == WriteItem.Type.UPDATE
+            ? UpdateBody.findCondition(request.body(), sourceOffset, name)
+            : text);
   }
 
   private static WriteItem.Type readOperationType(RestRequest request) {

@@ -30,7 +30,7 @@ public record WriteOptions(
     implements WriteAccess {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
   private static final Set<String> NEUTRAL_QUERY_PARAMETERS =
-      Set.of("pipeline", "require_alias", "wait_for_active_shards");
+      Set.of("pipeline", "version_type", "wait_for_active_shards");
 
   /**
    * A coordinator cannot tell a shard without a majority from one that is syncing the write,
@@ -82,7 +82,7 @@ public record WriteOptions(
         switch (name) {
           case "_type" -> value.equals("_doc");
           case "pipeline" -> value.equals("_none");
-          case "require_alias" -> value.equals("false");
+          case "version_type" -> value.equals("internal");
           case "wait_for_active_shards" -> value.equals("1");
           // The primary runs updates one at a time, so they never conflict.
           case "retry_on_conflict" -> true;

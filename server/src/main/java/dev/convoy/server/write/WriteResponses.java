@@ -31,10 +31,17 @@ final class WriteResponses {
     }
   }
 
+  /**
+   * What a response has besides the results.
+   *
+   * @param hasCheckpoint whether the body repeats the header's token
+   */
+  record Format(boolean hasForcedRefresh, boolean hasType, boolean hasCheckpoint) {}
+
   private WriteResponses() {}
 
   static RestResponse formatBulk(
-      List<BulkItem> items, CheckpointToken token, long tookMillis, boolean forcedRefresh) {
+      List<BulkItem> items, CheckpointToken token, long tookMillis, Format format) {
     boolean hasErrors =
         items.stream().anyMatch(item -> item.getResult() instanceof WriteResult.Failure);
     var json = new StringBuilder(items.size() * TYPICAL_ITEM_BYTES);
@@ -43,19 +50,19 @@ final class WriteResponses {
     for (int i = 0; i < items.size(); i++) {
       BulkItem item = items.get(i);
       json.append(i == 0 ? "{\"" : ",{\"").append(getActionName(item)).append("\":{");
-      appendItem(json, item, forcedRefresh);
+      appendItem(json, item, format);
       json.append(",\"status\":").append(getStatus(item)).append("}}");
     }
-    return finishResponse(200, json.append(']'), token);
+    return finishResponse(200, json.append(']'), token, format);
   }
 
-  static RestResponse formatDocument(BulkItem item, CheckpointToken token, boolean forcedRefresh) {
+  static RestResponse formatDocument(BulkItem item, CheckpointToken token, Format format) {
     if (item.getResult() instanceof WriteResult.Failure(ConvoyException error)) {
       return RestResponse.ofError(error);
     }
     var json = new StringBuilder(TYPICAL_ITEM_BYTES).append('{');
-    appendItem(json, item, forcedRefresh);
-    return finishResponse(getStatus(item), json, token);
+    appendItem(json, item, format);
+    return finishResponse(getStatus(item), json, token, format);
   }
 
   static int getStatus(BulkItem item) {
@@ -80,17 +87,24 @@ final class WriteResponses {
   }
 
   private static RestResponse finishResponse(
-      int status, StringBuilder json, CheckpointToken token) {
-    json.append(",\"_checkpoint\":\"").append(token).append("\"}");
-    return RestResponse.ofJson(status, json.toString().getBytes(StandardCharsets.UTF_8));
+      int status, StringBuilder json, CheckpointToken token, Format format) {
+    String checkpoint = token.toString();
+    if (format.hasCheckpoint) {
+      json.append(",\"_checkpoint\":\"").append(checkpoint).append('"');
+    }
+    return RestResponse.ofJson(status, json.append('}').toString().getBytes(StandardCharsets.UTF_8))
+        .withCheckpoint(checkpoint);
   }
 
-  private static void appendItem(StringBuilder json, BulkItem item, boolean forcedRefresh) {
+  private static void appendItem(StringBuilder json, BulkItem item, Format format) {
     BulkItem.Destination destination = item.getDestination();
     String id = item.getWrite().id();
     appendString(
         json.append("\"_index\":"),
         destination == null ? item.getTarget() : destination.indexName());
+    if (format.hasType) {
+      json.append(",\"_type\":\"_doc\"");
+    }
     if (item.getForwardedTo() != null) {
       appendString(json.append(",\"_forwarded_to\":"), item.getForwardedTo());
     }
@@ -102,7 +116,7 @@ final class WriteResponses {
       }
       case WriteResult.Success success -> {
         appendSuccess(json, Objects.requireNonNull(destination), id, success);
-        if (forcedRefresh && success.outcome() != WriteResult.Outcome.NOOP) {
+        if (format.hasForcedRefresh && success.outcome() != WriteResult.Outcome.NOOP) {
           json.append(",\"forced_refresh\":true");
         }
       }

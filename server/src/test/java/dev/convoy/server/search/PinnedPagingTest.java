@@ -93,9 +93,9 @@ final class PinnedPagingTest extends ReadClusterTestCase {
   void onlyThePageThatMayFollowALostOneHasAWarning() {
     Response first = startScroll();
 
-    assertThat(readNextPage(first).warning()).isEmpty();
-    assertThat(readNextPage(first).warning()).contains("this is the third page");
-    assertThat(readNextPage(first).warning()).isEmpty();
+    assertThat(readNextPage(first).headers()).isEmpty();
+    assertThat(readNextPage(first).headers().get("Warning")).contains("this is the third page");
+    assertThat(readNextPage(first).headers()).isEmpty();
   }
 
   @Test

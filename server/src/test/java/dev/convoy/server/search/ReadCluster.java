@@ -127,7 +127,7 @@ final class ReadCluster implements AutoCloseable {
   }
 
   /** An HTTP status and the parsed body. */
-  record Response(int status, JsonNode body, String warning) {
+  record Response(int status, JsonNode body, Map<String, String> headers) {
     List<String> listHitIds() {
       assertThat(status).as(body.toString()).isEqualTo(200);
       return body.at("/hits/hits").valueStream().map(hit -> hit.get("_id").asString()).toList();
@@ -282,7 +282,7 @@ final class ReadCluster implements AutoCloseable {
                 new Response(
                     response.status(),
                     Json.MAPPER.readTree(response.buffer(), 0, response.length()),
-                    response.warning()))
+                    response.headers()))
         .orTimeout(2, TimeUnit.MINUTES);
   }
 

@@ -11,11 +11,22 @@ import co.elastic.clients.elasticsearch._types.Refresh;
 import co.elastic.clients.elasticsearch._types.Result;
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.system.fixture.TestCluster;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClientCompatibilityTest {
   @RegisterExtension static final TestCluster cluster = new TestCluster(1, 1);
   private static final Path NODE_MODULES = Path.of("node-clients/node_modules");
+  private static final Path JAVA_CLIENTS = Path.of("java-clients");
   private static final Path RSYSLOG = Path.of("/usr/sbin/rsyslogd");
 
   private final RestClient rest = cluster.getClient("home");
@@ -117,6 +129,137 @@ class ClientCompatibilityTest {
     String stream = "node-" + Path.of(packageName).getFileName();
     runProgram("node", "node-clients/exercise-client.js", packageName, rest.baseUrl(), stream);
     assertThat(countDocuments(rest, stream)).isEqualTo(250);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"opensearch", "elasticsearch", "flink", "spring-data"})
+  void servesAJavaProgram(String name) throws Exception {
+    Path libraries = JAVA_CLIENTS.resolve(name).resolve("target/lib");
+    assumeTrue(Files.exists(libraries), "run mvnw package in java-clients");
+    // The two high-level clients differ only in their package names.
+    boolean isRenamed = name.equals("elasticsearch");
+    String source =
+        Files.readString(
+            JAVA_CLIENTS.resolve(isRenamed ? "opensearch" : name).resolve("ExerciseClient.java"));
+    Path program =
+        Files.writeString(
+            directory.resolve("ExerciseClient.java"),
+            isRenamed ? source.replace("org.opensearch", "org.elasticsearch") : source);
+    // Flink loads the job's classes from the class path, so the source launcher does not suffice.
+    String classPath =
+        Stream.concat(
+                Stream.of(directory),
+                Arrays.stream(libraries.toFile().listFiles()).map(File::toPath))
+            .map(Path::toString)
+            .collect(Collectors.joining(File.pathSeparator));
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-parameters",
+                    "--release",
+                    "17",
+                    "-cp",
+                    classPath,
+                    program.toString()))
+        .isZero();
+    runProgram(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-XX:TieredStopAtLevel=1",
+        "-XX:+UseSerialGC",
+        "-Djava.io.tmpdir=" + directory,
+        "-cp",
+        classPath,
+        "ExerciseClient",
+        rest.baseUrl(),
+        name);
+    assertThat(countDocuments(rest, name)).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"elasticsearch", "opensearchpy"})
+  void servesAPythonClient(String packageName) throws Exception {
+    String python = System.getenv().getOrDefault("CONVOY_CLIENT_PYTHON", "");
+    assumeTrue(!python.isEmpty(), "set CONVOY_CLIENT_PYTHON to an interpreter with both clients");
+    String index = "python-" + packageName;
+    runProgram(python, "python-clients/exercise_client.py", packageName, rest.baseUrl(), index);
+    assertThat(countDocuments(rest, index)).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pino", "winston"})
+  void storesWhatALoggerWrites(String name) throws Exception {
+    assumeTrue(Files.exists(NODE_MODULES.resolve(name)), "run npm install in node-clients");
+    ApiAssertions.putStreamTemplate(rest, name);
+    runProgram("node", "node-clients/exercise-logger.js", name, rest.baseUrl(), name);
+    assertThat(countDocuments(rest, name)).isEqualTo(20);
+  }
+
+  @Test
+  void servesThePrometheusExporter() throws Exception {
+    String exporter = System.getenv().getOrDefault("CONVOY_EXPORTER", "");
+    assumeTrue(!exporter.isEmpty(), "set CONVOY_EXPORTER to prometheus-elasticsearch-exporter");
+    rest.post("/exported/_bulk?refresh", ApiAssertions.BULK_ITEM.repeat(20));
+    String address;
+    try (var socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      address = "127.0.0.1:" + socket.getLocalPort();
+    }
+    Process process =
+        startProgram(
+            exporter,
+            "--es.uri=" + rest.baseUrl(),
+            "--es.indices",
+            "--web.listen-address=" + address);
+    try {
+      var metrics = new RestClient("http://" + address);
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThat(metrics.send("GET", "/metrics", null).body())
+                  .contains("elasticsearch_cluster_health_up 1")
+                  .containsPattern(
+                      "elasticsearch_indices_docs_primary\\{.*index=\"exported\".*} 20"));
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void sendsTheCheckpointInAHeaderWhenTheBodyOmitsIt() throws Exception {
+    rest.put("/header", null);
+    HttpResponse<String> usual = sendBulk("curl/8", "?timeout=1m");
+    assertThat(usual.body()).contains("\"_checkpoint\":\"" + getCheckpoint(usual) + "\"");
+    assertThat(sendBulk("Apache-HttpAsyncClient/4", "").body()).contains("_checkpoint");
+    assertThat(sendBulk("Apache-HttpAsyncClient/4", "?timeout=1m").body())
+        .doesNotContain("_checkpoint");
+
+    String setting = "{\"persistent\":{\"cluster.bulk_response.include_checkpoint\":%s}}";
+    rest.put("/_cluster/settings", setting.formatted("false"));
+    HttpResponse<String> omitting = sendBulk("curl/8", "");
+    rest.put("/_cluster/settings", setting.formatted("null"));
+    assertThat(omitting.body()).doesNotContain("_checkpoint");
+    assertThat(
+            rest.get("/header/_count?min_checkpoint=" + getCheckpoint(omitting))
+                .path("count")
+                .asInt())
+        .isEqualTo(4);
+  }
+
+  private HttpResponse<String> sendBulk(String userAgent, String query) throws Exception {
+    try (var client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create(rest.baseUrl() + "/header/_bulk" + query))
+              .header("User-Agent", userAgent)
+              .POST(HttpRequest.BodyPublishers.ofString(ApiAssertions.BULK_ITEM))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private static String getCheckpoint(HttpResponse<String> response) {
+    return response.headers().firstValue("X-Convoy-Checkpoint").orElseThrow();
   }
 
   @Test

@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -81,6 +83,21 @@ class SingleNodeApiTest {
                 .findValues("found"))
         .map(JsonNode::asBoolean)
         .containsExactly(false, true);
+  }
+
+  @Test
+  void requireDataStreamCreatesNoPlainIndex() {
+    String bulk =
+        Stream.of(
+                "'_index':'events-required','dynamic_templates':{}",
+                "'_index':'plain'",
+                "'_index':'untemplated'",
+                "'_index':'lifted','require_data_stream':false")
+            .map(parameters -> BULK_ITEM.replace("{}", "{" + parameters.replace('\'', '"') + "}"))
+            .collect(Collectors.joining());
+    assertThat(listItemStatuses(client.post("/_bulk?require_data_stream=true", bulk)))
+        .containsExactly(201, 404, 404, 201);
+    assertThat(client.send("HEAD", "/untemplated", null).status()).isEqualTo(404);
   }
 
   @Test

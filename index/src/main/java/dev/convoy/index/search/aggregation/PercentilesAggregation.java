@@ -10,6 +10,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
@@ -32,7 +33,14 @@ final class PercentilesAggregation implements Aggregation {
 
   PercentilesAggregation(JsonNode body, long nowMillis) {
     Options options =
-        Options.parse("percentiles", body, "field", "percents", "keyed", "missing", "format");
+        Options.parse(
+            "percentiles",
+            Options.removeDefaults(body, Map.of("tdigest", "{\"compression\":100.0}")),
+            "field",
+            "percents",
+            "keyed",
+            "missing",
+            "format");
     source = new FieldSource("percentiles", options, nowMillis, FieldType.DOUBLE);
     keyed = options.getBoolean("keyed", true);
     percents =

@@ -41,7 +41,8 @@ final class TermsAggregation extends BucketAggregation {
     Options options =
         Options.parse(
             "terms",
-            body,
+            Options.removeDefaults(
+                body, Map.of("shard_min_doc_count", "0", "show_term_doc_count_error", "false")),
             "field",
             "size",
             "shard_size",
@@ -56,6 +57,7 @@ final class TermsAggregation extends BucketAggregation {
     int defaultShardSize = Math.max(MIN_DEFAULT_SHARD_SIZE, (int) (size * 1.5 + 10));
     shardSize = Math.max(size, options.getCount("shard_size", defaultShardSize));
     minDocumentCount = options.getCount("min_doc_count", 1);
+
     if (size == 0) {
       throw Options.createError("[terms] requires [size] to be at least 1");
     }

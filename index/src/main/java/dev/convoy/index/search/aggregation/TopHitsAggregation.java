@@ -13,6 +13,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.index.LeafReaderContext;
 import tools.jackson.databind.JsonNode;
 
@@ -25,7 +26,7 @@ final class TopHitsAggregation implements Aggregation {
     Options options =
         Options.parse(
             "top_hits",
-            body,
+            Options.removeDefaults(body, Map.of("explain", "false")),
             "size",
             "from",
             "sort",

@@ -14,6 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A JSON object of a request. An unknown key or a wrong type throws a 400 that names it. Numbers
@@ -39,6 +40,26 @@ public final class Options {
       }
     }
     return new Options(name, node);
+  }
+
+  /**
+   * Returns {@code node} without the options that only spell out what Convoy does anyway, as Java
+   * clients do. Any other value of such an option stays, so that {@link #parse} refuses it.
+   *
+   * @param defaults the JSON text of each option's default
+   */
+  public static JsonNode removeDefaults(JsonNode node, Map<String, String> defaults) {
+    if (!(node instanceof ObjectNode object) || defaults.keySet().stream().noneMatch(node::has)) {
+      return node;
+    }
+    ObjectNode copy = object.objectNode().setAll(object);
+    defaults.forEach(
+        (key, json) -> {
+          if (node.path(key).toString().equals(json)) {
+            copy.remove(key);
+          }
+        });
+    return copy;
   }
 
   /** Wraps {@code node} without checking its keys. */

@@ -131,7 +131,9 @@ public final class QueryCompiler {
       case "match_phrase" -> textQueries.compileMatchPhrase(body);
       case "multi_match" -> textQueries.compileMultiMatch(body);
       case "query_string" -> QueryStringCompiler.compile(body, termQueries);
-      case "geo_bounding_box" -> GeoQueries.compileBoundingBox(body, lookup);
+      case "geo_bounding_box" ->
+          GeoQueries.compileBoundingBox(
+              Options.removeDefaults(body, Map.of("type", "\"MEMORY\"")), lookup);
       case "geo_distance" -> GeoQueries.compileDistance(body, lookup);
       default -> throw Options.createError("unknown or unsupported query [" + type + "]");
     };

@@ -31,6 +31,29 @@ import tools.jackson.databind.JsonNode;
 
 /** The {@code query_string} query: Lucene's classic syntax, with leaves built from the mapping. */
 final class QueryStringCompiler extends QueryParser {
+  private static final Map<String, String> CLIENT_DEFAULTS =
+      Map.of(
+          "type",
+          "\"best_fields\"",
+          "max_determinized_states",
+          "10000",
+          "enable_position_increments",
+          "true",
+          "fuzziness",
+          "\"AUTO\"",
+          "fuzzy_prefix_length",
+          "0",
+          "fuzzy_max_expansions",
+          "50",
+          "fuzzy_transpositions",
+          "true",
+          "phrase_slop",
+          "0",
+          "escape",
+          "false",
+          "auto_generate_synonyms_phrase_query",
+          "true");
+
   /** The field that the parser reports for a term without one. No mapped field is blank. */
   private static final String DEFAULT_FIELD = "";
 
@@ -80,7 +103,7 @@ final class QueryStringCompiler extends QueryParser {
     Options options =
         Options.parse(
             "query_string",
-            body,
+            Options.removeDefaults(body, CLIENT_DEFAULTS),
             "query",
             "default_field",
             "fields",

@@ -31,7 +31,10 @@ import org.apache.lucene.util.QueryBuilder;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Queries whose text is analyzed. On a field of another type than text they are term queries. */
+/**
+ * Queries whose text is analyzed. On a field of another type than text they are term queries.
+ * Options for fuzzy terms and synonyms, which Java clients always send, have nothing to act on.
+ */
 record TextQueries(TermQueries terms) {
   /**
    * How text is matched against a field.
@@ -84,7 +87,11 @@ record TextQueries(TermQueries terms) {
             "analyzer",
             "lenient",
             "zero_terms_query",
-            "boost");
+            "boost",
+            "prefix_length",
+            "max_expansions",
+            "fuzzy_transpositions",
+            "auto_generate_synonyms_phrase_query");
     var mode = MatchMode.parse(clause.options(), "operator", false);
     return compileFields(Map.of(clause.field(), 1f), clause.options(), mode, 0);
   }
@@ -113,7 +120,11 @@ record TextQueries(TermQueries terms) {
             "slop",
             "tie_breaker",
             "zero_terms_query",
-            "boost");
+            "boost",
+            "prefix_length",
+            "max_expansions",
+            "fuzzy_transpositions",
+            "auto_generate_synonyms_phrase_query");
     String type = options.getChoice("type", "best_fields", "most_fields", "phrase");
     List<String> listed = options.getStrings("fields");
     List<String> patterns = listed.isEmpty() ? List.of("*") : listed;

@@ -1,0 +1,33 @@
+package dev.convoy.server.http;
+
+/** What a client's parser requires of a response beyond the documented format. */
+public enum ClientDialect {
+  /** Ignores unknown keys. */
+  STANDARD,
+
+  /** OpenSearch's high-level Java client, which rejects an unknown key in a bulk response. */
+  OPENSEARCH_HIGH_LEVEL,
+
+  /** The same client of Elasticsearch 7, which also requires {@code _type} on a document. */
+  ELASTICSEARCH_HIGH_LEVEL;
+
+  /** Both clients send the {@code User-Agent} of the low-level client that they are built on. */
+  static ClientDialect fromUserAgent(String userAgent) {
+    if (userAgent.startsWith("Apache-HttpAsyncClient/")) {
+      return OPENSEARCH_HIGH_LEVEL;
+    }
+    return userAgent.startsWith("elasticsearch-java/7.") ? ELASTICSEARCH_HIGH_LEVEL : STANDARD;
+  }
+
+  /**
+   * Returns whether the client of {@code bulk} would reject {@code _checkpoint}. A high-level
+   * client always sends {@code timeout}, which tells it from most programs on a low-level one.
+   */
+  public static boolean rejectsUnknownKeys(RestRequest bulk) {
+    return bulk.context().getClientDialect() != STANDARD && bulk.findParameter("timeout") != null;
+  }
+
+  public boolean requiresType() {
+    return this == ELASTICSEARCH_HIGH_LEVEL;
+  }
+}

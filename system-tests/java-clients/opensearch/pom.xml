@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.convoy</groupId>
+    <artifactId>convoy-java-clients</artifactId>
+    <version>1</version>
+  </parent>
+  <artifactId>convoy-opensearch-client</artifactId>
+  <packaging>pom</packaging>
+  <dependencies>
+    <dependency>
+      <groupId>org.opensearch.client</groupId>
+      <artifactId>opensearch-rest-high-level-client</artifactId>
+      <version>2.19.7</version>
+    </dependency>
+  </dependencies>
+</project>
