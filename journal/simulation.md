@@ -60,3 +60,20 @@ Four subtler mutants caused no safety violation in 3,000 seeds, so a pass is wea
 | Stop abstaining before the catch-up is durable | Undetected |
 | Ignore the outgoing voters | One liveness failure |
 | Keep voting after truncating without known terms | One liveness failure |
+
+## Sweeps
+
+All are in the default mode, and no range was run twice.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 0d6ab027 | 100,000 from 70,000,000 | 17: four of [liveness-1](bugs/liveness-1-simulated-node-replaces-its-registration.md), one each of seeds-2 and classifier-1 to classifier-3, and the nine of [classifier-4](bugs/classifier-4-untraced-seeds.md) |
+| 3a5df86e | 5,000 from 91,000,000 | 0 |
+| 4d6df37c, with the code of 57bab3df and its two parents | 5,000 from 91,005,000 | 0 |
+| 14aaff75 | 5,000 from 91,010,000 | 0 |
+| 82a604e6, with the change of a45bc4db | 1,000 multiples of 5 from 91,020,000 | 0 |
+| 315aa352 | 15,000 from 91,030,000 | 0 |
+
+The first row's rate predicts fewer than one failure in 5,000 seeds, so one clean sweep of that size is weak evidence. The fix of
+[restore-1](bugs/restore-1-restored-leader-without-evidence-loses-write.md) shows the same: it made the checker's model of a deleted event obsolete, which 10,000 random
+seeds missed and `ScriptedFailoverTest` found at once.
