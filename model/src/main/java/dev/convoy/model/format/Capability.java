@@ -17,6 +17,12 @@ public enum Capability {
 
   /** A follower outside a group grants read leases of 8 s, and waits as long after a boot. */
   LONG_READ_LEASES(FeatureLevel.CAPABILITIES),
+
+  /** Aliases have {@code write_flags}. */
+  WRITE_ALIASES(FeatureLevel.CAPABILITIES),
+
+  /** The field types, settings and keys that templates and policies of Elasticsearch have. */
+  EXPORTED_TEMPLATES(FeatureLevel.CAPABILITIES),
   ;
 
   private final FeatureLevel level;
