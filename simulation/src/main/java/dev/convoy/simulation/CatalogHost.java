@@ -14,7 +14,7 @@ import dev.convoy.protocol.catalog.CatalogPoller;
 import dev.convoy.protocol.catalog.DeletionCheck;
 import dev.convoy.protocol.catalog.FollowerCatalogs;
 import dev.convoy.protocol.controller.Controller;
-import dev.convoy.protocol.controller.PendingDeletions;
+import dev.convoy.protocol.controller.merge.PendingDeletions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

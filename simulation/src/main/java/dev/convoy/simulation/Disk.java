@@ -2,12 +2,12 @@ package dev.convoy.simulation;
 
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.DiskPosition;
-import dev.convoy.protocol.replication.BootRecord;
-import dev.convoy.protocol.replication.DiskContents;
 import dev.convoy.protocol.replication.LogReplay;
-import dev.convoy.protocol.replication.LostLog;
-import dev.convoy.protocol.replication.RecoveredCopy;
-import dev.convoy.protocol.replication.SavedLog;
+import dev.convoy.protocol.replication.boot.BootRecord;
+import dev.convoy.protocol.replication.boot.DiskContents;
+import dev.convoy.protocol.replication.log.LostLog;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
+import dev.convoy.protocol.replication.log.SavedLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -11,7 +11,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.protocol.controller.CatalogMarks;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.merge.Conflict;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -13,7 +13,7 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.CoordinatorState;
 import java.nio.charset.StandardCharsets;

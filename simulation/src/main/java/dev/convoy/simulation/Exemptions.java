@@ -4,7 +4,7 @@ import dev.convoy.model.Epochs;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

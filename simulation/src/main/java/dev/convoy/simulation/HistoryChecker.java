@@ -13,7 +13,7 @@ import dev.convoy.model.RecordCursor;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

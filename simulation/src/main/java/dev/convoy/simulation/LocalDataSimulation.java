@@ -5,7 +5,7 @@ import static dev.convoy.simulation.Scheduler.SECOND;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.replication.ReplicationSettings;
 import dev.convoy.simulation.Scenario.Fault;
 import java.io.PrintStream;

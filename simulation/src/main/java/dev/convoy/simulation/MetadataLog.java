@@ -3,7 +3,7 @@ package dev.convoy.simulation;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.protocol.controller.ChangedKeys;
+import dev.convoy.protocol.controller.state.ChangedKeys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -17,7 +17,7 @@ import dev.convoy.model.proto.SetNodeDraining;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.UpdateIndexSettings;
-import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.util.List;
 import java.util.TreeMap;
 

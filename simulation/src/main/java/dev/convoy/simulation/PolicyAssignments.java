@@ -3,7 +3,7 @@ package dev.convoy.simulation;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexOrigin;
-import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Rollover;
-import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

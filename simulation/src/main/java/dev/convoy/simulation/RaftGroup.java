@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
-import dev.convoy.protocol.controller.BootDetector;
-import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
+import dev.convoy.protocol.controller.raft.BootDetector;
+import dev.convoy.protocol.controller.raft.VoteGuard.LogEntryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

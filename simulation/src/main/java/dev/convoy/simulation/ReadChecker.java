@@ -6,7 +6,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.MinCheckpoint;

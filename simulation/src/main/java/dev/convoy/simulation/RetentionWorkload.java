@@ -12,7 +12,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

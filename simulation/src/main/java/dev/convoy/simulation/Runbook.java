@@ -4,8 +4,8 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
-import dev.convoy.protocol.controller.EpochProofs;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.EpochProofs;
+import dev.convoy.protocol.controller.leadership.Leadership;
 
 /** The operator's procedures in docs/failover.md. */
 final class Runbook {

@@ -14,7 +14,7 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.TimeRangeSet;
-import dev.convoy.protocol.controller.Generations;
+import dev.convoy.protocol.controller.catalog.Generations;
 import dev.convoy.protocol.write.AcknowledgementQueue;
 import dev.convoy.protocol.write.RetryDetector;
 import dev.convoy.protocol.write.ShardWrite;

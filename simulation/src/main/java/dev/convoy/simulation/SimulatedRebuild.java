@@ -9,7 +9,7 @@ import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecordRequest;
-import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.protocol.store.UploadPlan;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
-import dev.convoy.protocol.controller.StoreCommands;
+import dev.convoy.protocol.controller.placement.StoreCommands;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.protocol.store.ReaderPin;
 import dev.convoy.protocol.store.UploadPlan;

@@ -8,7 +8,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.SnapshotCommand;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -7,7 +7,7 @@ class CatalogMutationTest extends MutationTestCase {
     return List.of(
         new Mutation(
             "a follower reorders a stream's indices",
-            "controller.CatalogMirror",
+            "controller.following.CatalogMirror",
             ".addAllIndexUuids(remote.getIndexUuidsList())",
             ".addAllIndexUuids(new java.util.TreeSet<>(remote.getIndexUuidsList()))"),
         new Mutation(
@@ -22,33 +22,33 @@ class CatalogMutationTest extends MutationTestCase {
             "return true"),
         new Mutation(
             "a leader ignores a member's changes",
-            "controller.ChangeMerger",
+            "controller.merge.ChangeMerger",
             "isLaterThan(change, change.getKey()) && ",
             "false && "),
         new Mutation(
             "an earlier change replaces a later one",
-            "controller.ChangeMerger",
+            "controller.merge.ChangeMerger",
             "isLaterThan(change, change.getKey()) && ",
             ""),
         new Mutation(
             "a grant counts before the grantor's changes are merged",
-            "controller.CatalogAdoption",
+            "controller.merge.CatalogAdoption",
             "mergeChanges(transaction, ClusterState.EMPTY.apply(update));",
             ""),
         new Mutation(
             "a follower does not keep the origins of changes",
-            "controller.CatalogMirror",
+            "controller.following.CatalogMirror",
             "update.getChangesList().forEach(transaction::putChange);",
             ""),
         new Mutation(
                 "a member's deletion of a stream has no effect",
-                "controller.ChangeMerger",
+                "controller.merge.ChangeMerger",
                 "PendingDeletions.markTarget(transaction, key.getDeletedName(), change);",
                 "")
             .withScript(FaultScript.DELETION_UNKNOWN_TO_SUCCESSOR),
         new Mutation(
             "an unknown generation of a deleted stream is adopted",
-            "controller.IndexAdoption",
+            "controller.merge.IndexAdoption",
             "if (tombstone.isEmpty()) {",
             "if (true) {"),
         new Mutation(
@@ -58,12 +58,12 @@ class CatalogMutationTest extends MutationTestCase {
             "long nanos = effects.getNanoTime() +"),
         new Mutation(
             "a merged deletion drops a later branch's writes",
-            "controller.PendingDeletions",
+            "controller.merge.PendingDeletions",
             "if (isWritten) {",
             "if (false) {"),
         new Mutation(
             "a hidden index's documents are not merged",
-            "controller.IndexMerges",
+            "controller.merge.IndexMerges",
             "addSource(transaction, index, key.getShard());",
             ""));
   }

@@ -7,23 +7,23 @@ class ControllerMutationTest extends MutationTestCase {
     return List.of(
         new Mutation(
             "a controller polls too few peers",
-            "controller.VoteGuard",
+            "controller.raft.VoteGuard",
             "memberCount - majority + 1",
             "memberCount - majority"),
         new Mutation(
             "a controller ignores the logs that its poll showed",
-            "controller.VoteGuard",
+            "controller.raft.VoteGuard",
             "&& lastEntry.compareTo(minLastEntry) >= 0 && (isPreVote",
             "&& (isPreVote"),
         new Mutation(
                 "a witness confirms every stop",
-                "controller.StopWitness",
+                "controller.raft.StopWitness",
                 "return isFirstBoot;",
                 "return true;")
             .withScript(FaultScript.REUSED_STOP_RECORD),
         new Mutation(
             "one witness rules out a boot",
-            "controller.BootDetector",
+            "controller.raft.BootDetector",
             "witnessCount <= memberCount / 2",
             "witnessCount == 0"));
   }

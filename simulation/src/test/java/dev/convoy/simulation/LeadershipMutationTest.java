@@ -49,17 +49,17 @@ class LeadershipMutationTest extends MutationTestCase {
             ""),
         new Mutation(
             "a region does not wait after a boot",
-            "controller.Boots",
+            "controller.leadership.Boots",
             ".setWait(BootInfo.Wait.ALL_LEASES)",
             ""),
         new Mutation(
             "a grant counts for reads without reports",
-            "controller.MemberReports",
+            "controller.leadership.MemberReports",
             "&& haveAllReported(cluster, member.getRequiredRound())",
             ""),
         new Mutation(
             "a grantor's boot needs no new reports",
-            "controller.Members",
+            "controller.leadership.Members",
             "MemberReports.restartAfterMemberBoot(transaction, name);",
             ""),
         new Mutation(
@@ -74,18 +74,18 @@ class LeadershipMutationTest extends MutationTestCase {
             ""),
         new Mutation(
                 "an epoch needs no proof",
-                "controller.Completeness",
+                "controller.leadership.Completeness",
                 "|| !EpochProofs.listUnproven(cluster).isEmpty()",
                 "")
             .withScript(FaultScript.RESTORED_FORMER_LEADER),
         new Mutation(
             "a rebuilt or restored region proves its predecessor's epoch",
-            "controller.EpochProofs",
+            "controller.leadership.EpochProofs",
             "record.getLeaderUuid().equals(uuid)",
             "true"),
         new Mutation(
                 "a restored region keeps its UUID",
-                "controller.Boots",
+                "controller.leadership.Boots",
                 "cluster.setUuid(uuid)",
                 "cluster")
             .withScript(FaultScript.RESTORED_FORMER_LEADER),
@@ -96,7 +96,7 @@ class LeadershipMutationTest extends MutationTestCase {
             "0"),
         new Mutation(
             "a restored leader repeats an incarnation",
-            "controller.Boots",
+            "controller.leadership.Boots",
             "Incarnations.beginAbove(transaction, 0);",
             ""),
         new Mutation(

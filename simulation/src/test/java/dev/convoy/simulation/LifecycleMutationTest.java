@@ -7,22 +7,22 @@ class LifecycleMutationTest extends MutationTestCase {
     return List.of(
         new Mutation(
             "ages count wall-clock time",
-            "controller.RunningClock",
+            "controller.state.RunningClock",
             "startMillis + TimeUnit.NANOSECONDS.toMillis(elapsedNanos)",
             "wallMillis"),
         new Mutation(
             "a new Raft leader resumes the running time from its wall clock",
-            "controller.RunningClock",
+            "controller.state.RunningClock",
             "startMillis = RunningTime.getMillis(transaction.getCluster());",
             "startMillis = wallMillis;"),
         new Mutation(
             "a follower keeps the leader's times without converting them",
-            "controller.IndexAges",
+            "controller.lifecycle.IndexAges",
             "transaction.getRunningMillis() - RunningTime.getMillis(source)",
             "0"),
         new Mutation(
             "a generation's retention counts from its creation",
-            "controller.Retention",
+            "controller.lifecycle.Retention",
             "? RunningTime.getRolledOverMillis(index)",
             "? RunningTime.getCreatedMillis(index)"),
         new Mutation(

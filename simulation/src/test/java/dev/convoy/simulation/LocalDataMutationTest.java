@@ -7,7 +7,7 @@ class LocalDataMutationTest extends MutationTestCase {
     return List.of(
         new Mutation(
             "a follower writes in its leader's branch",
-            "controller.Following",
+            "controller.following.Following",
             "checkMergesFinished(transaction, index);",
             """
             checkMergesFinished(transaction, index);
@@ -16,17 +16,17 @@ class LocalDataMutationTest extends MutationTestCase {
             """),
         new Mutation(
             "a local index is merged with the former leader's index of its name",
-            "controller.IndexMerges",
+            "controller.merge.IndexMerges",
             "return index.getWasLocal() || Branch.mayRepeatOrigins(index);",
             "return false;"),
         new Mutation(
             "a promoted follower does not adopt the indices that it skipped",
-            "controller.IndexAdoption",
+            "controller.merge.IndexAdoption",
             "return !catalog.getPartial() &&",
             "return"),
         new Mutation(
             "the deletion of a local index covers the former leader's",
-            "controller.PendingDeletions",
+            "controller.merge.PendingDeletions",
             "origin.getEpoch() >= tombstone.getMinEpoch() &&",
             ""),
         new Mutation(

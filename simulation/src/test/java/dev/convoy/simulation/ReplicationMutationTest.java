@@ -12,23 +12,23 @@ class ReplicationMutationTest extends MutationTestCase {
             "acknowledge(header.frameNumber());"),
         new Mutation(
                 "half of the voters count as a majority",
-                "replication.Quorum",
+                "replication.log.Quorum",
                 "values[(values.length - 1) / 2]",
                 "values[values.length / 2]")
             .withScript(FaultScript.TWO_VOTERS),
         new Mutation(
             "an election does not compare logs",
-            "replication.Election",
+            "replication.log.Election",
             "if (own.end() >= committedEnd",
             "if (true || own.end() >= committedEnd"),
         new Mutation(
             "an old or empty disk votes",
-            "replication.Election",
+            "replication.log.Election",
             "vote -> !vote.abstaining()",
             "vote -> true"),
         new Mutation(
             "a backup keeps records of a superseded term",
-            "replication.LogWindow",
+            "replication.log.LogWindow",
             "while (end > newEnd)",
             "while (false && end > newEnd)"),
         new Mutation(
@@ -63,7 +63,7 @@ class ReplicationMutationTest extends MutationTestCase {
             "copy.setIdleGroup(null); copy.status.setIdleGroup(group);"),
         new Mutation(
             "every disk is treated as current",
-            "replication.BootValidator",
+            "replication.boot.BootValidator",
             "this.diskIsCurrent = diskIsCurrent;",
             "this.diskIsCurrent = true;"),
         new Mutation(
@@ -88,17 +88,17 @@ class ReplicationMutationTest extends MutationTestCase {
             "return true"),
         new Mutation(
             "a restart forgets that a copy was damaged",
-            "replication.BootValidator",
+            "replication.boot.BootValidator",
             "lostLogs.forEach(node::restoreDamage);",
             ""),
         new Mutation(
             "an election ignores lost logs",
-            "replication.Election",
+            "replication.log.Election",
             "&& !allowsLoss &&",
             "&& false &&"),
         new Mutation(
             "a restarted primary keeps its term",
-            "controller.Nodes",
+            "controller.placement.Nodes",
             "shard.getPrimary().equals(restartedNode)",
             "false"));
   }

@@ -7,27 +7,27 @@ class RetentionMutationTest extends MutationTestCase {
     return List.of(
         new Mutation(
             "a mirrored policy shortens the retention of local data",
-            "controller.CatalogMirror",
+            "controller.following.CatalogMirror",
             "index -> !index.hasFollow(), template",
             "index -> false, template"),
         new Mutation(
             "the later generations of a local stream take the leader's policy",
-            "controller.RetentionGuard",
+            "controller.lifecycle.RetentionGuard",
             ".forEach(this::preserveStream);",
             ";"),
         new Mutation(
             "a merged policy shortens the retention of the leader's data",
-            "controller.ChangeMerger",
+            "controller.merge.ChangeMerger",
             "DisputedRetention.holdOwnIndices(transaction, before, source);",
             ""),
         new Mutation(
             "the leader's policies shorten the retention of adopted data",
-            "controller.CatalogAdoption",
+            "controller.merge.CatalogAdoption",
             "DisputedRetention.holdAdoptedIndices(transaction, before, source);",
             ""),
         new Mutation(
             "a member's request for a policy shortens a retention",
-            "controller.DisputedRetention",
+            "controller.merge.DisputedRetention",
             "if (entry == null || !isCandidate.test(index)) {",
             """
             if (entry == null
@@ -36,23 +36,23 @@ class RetentionMutationTest extends MutationTestCase {
             """),
         new Mutation(
             "an index that names a missing policy takes any policy of that name",
-            "controller.DisputedRetention",
+            "controller.merge.DisputedRetention",
             "holder.getRetentionMillis(index) > millis",
             "(holder.getRetentionMillis(index) > millis"
                 + " && holder.getRetentionMillis(index) != Long.MAX_VALUE)"),
         new Mutation(
             "a generation of a replaced template is not held",
-            "controller.DisputedRetention",
+            "controller.merge.DisputedRetention",
             "hasUnseenTemplate = true;",
             ""),
         new Mutation(
             "the put of a policy releases no hold",
-            "controller.Resources",
+            "controller.catalog.Resources",
             "RetentionHolds.releaseIndices(transaction, resource.getName());",
             ""),
         new Mutation(
             "a leader keeps writing under a replaced template",
-            "controller.ChangeMerger",
+            "controller.merge.ChangeMerger",
             "Streams.applyMergedTemplates(transaction, before);",
             ""));
   }

@@ -8,7 +8,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.UpdateIndexSettings;
-import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.simulation.Network.Disruption;
 import dev.convoy.simulation.Network.Effect;
 import java.util.stream.Stream;

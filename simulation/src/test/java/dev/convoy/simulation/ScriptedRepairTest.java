@@ -10,7 +10,7 @@ import dev.convoy.model.proto.RepairShards;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.UpdateIndexSettings;
-import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.replication.CopyHealth;
 import dev.convoy.protocol.store.ObjectKey;
 import java.util.Collection;

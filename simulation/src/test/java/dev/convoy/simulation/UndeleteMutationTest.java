@@ -12,7 +12,7 @@ class UndeleteMutationTest extends MutationTestCase {
             "false &&"),
         new Mutation(
             "a commit is final before it reaches the primary's log",
-            "controller.DeletedIndices",
+            "controller.restore.DeletedIndices",
             "|| placement.getCommit().getEnd() < reported.getEnd()",
             ""),
         new Mutation(
@@ -22,7 +22,7 @@ class UndeleteMutationTest extends MutationTestCase {
             ""),
         new Mutation(
             "a stream adopts a second copy of a generation",
-            "controller.RestoredIndices",
+            "controller.restore.RestoredIndices",
             "sourceUuids::contains",
             "_ -> false"));
   }

@@ -7,12 +7,12 @@ class UnfollowMutationTest extends MutationTestCase {
     return List.of(
         new Mutation(
             "the policy of an unfollowed copy applies to the former leader's documents",
-            "controller.IndexAdoption",
+            "controller.merge.IndexAdoption",
             "if (isUnfollowedByMember || UnfollowedCopies.hasUnknownCopy(local, remote)) {",
             "if (false) {"),
         new Mutation(
             "a mirrored policy shortens the retention of an unfollowed index",
-            "controller.CatalogMirror",
+            "controller.following.CatalogMirror",
             "index -> !index.hasFollow(), template",
             "index -> !index.hasFollow() && !index.getWasLocal(), template"));
   }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardSnapshot;
-import dev.convoy.index.engine.segment.VerifiedCache;
+import dev.convoy.index.engine.segment.encoding.VerifiedCache;
 import dev.convoy.model.CorruptDataException;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -9,11 +9,11 @@ import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.protocol.controller.CatalogExport;
-import dev.convoy.protocol.controller.CatalogMarks;
-import dev.convoy.protocol.controller.DeletionHolders;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.RoleChanges;
+import dev.convoy.protocol.controller.following.CatalogExport;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.RoleChanges;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
+import dev.convoy.protocol.controller.merge.DeletionHolders;
 import java.time.Duration;
 import java.util.OptionalLong;
 

@@ -13,9 +13,9 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.compaction.CompactionStep.Blocker;
-import dev.convoy.protocol.controller.Completeness;
-import dev.convoy.protocol.controller.DeadlineQueue;
-import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.settings.IndexSettings;
+import dev.convoy.protocol.controller.state.DeadlineQueue;
 import dev.convoy.protocol.replication.HistoryDemand;
 import java.util.function.Supplier;
 

@@ -4,7 +4,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.convoy.protocol.failover;
 
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;

@@ -7,7 +7,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.model.proto.ShardSurveyRequest;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.replication.CopyStatus;
 import java.util.List;
 import java.util.Map;

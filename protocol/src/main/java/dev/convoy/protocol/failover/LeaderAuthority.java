@@ -3,8 +3,8 @@ package dev.convoy.protocol.failover;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.ControllerStatus;
-import dev.convoy.protocol.controller.Completeness;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.replication.CopyStatus;
 
 /**

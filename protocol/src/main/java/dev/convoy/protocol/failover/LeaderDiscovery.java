@@ -4,12 +4,12 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
-import dev.convoy.protocol.controller.Completeness;
-import dev.convoy.protocol.controller.EpochProofs;
-import dev.convoy.protocol.controller.Following;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.Members;
-import dev.convoy.protocol.controller.Transaction;
+import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.EpochProofs;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.state.Transaction;
 import java.util.Set;
 
 /** Updates this cluster's view of leadership from the view in another cluster's message. */

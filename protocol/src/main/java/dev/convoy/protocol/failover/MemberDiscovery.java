@@ -4,13 +4,13 @@ import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.Member;
-import dev.convoy.protocol.controller.Boots;
-import dev.convoy.protocol.controller.Completeness;
-import dev.convoy.protocol.controller.Incarnations;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.MemberReports;
-import dev.convoy.protocol.controller.Members;
-import dev.convoy.protocol.controller.Transaction;
+import dev.convoy.protocol.controller.leadership.Boots;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.Incarnations;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.state.Transaction;
 
 /** Learns of members, their boots and restores from the messages between clusters. */
 final class MemberDiscovery {

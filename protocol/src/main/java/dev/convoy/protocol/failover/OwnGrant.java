@@ -4,10 +4,10 @@ import dev.convoy.model.proto.BootInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.Grant;
-import dev.convoy.protocol.controller.Boots;
-import dev.convoy.protocol.controller.Completeness;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.Transaction;
+import dev.convoy.protocol.controller.leadership.Boots;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.state.Transaction;
 
 /**
  * The lease that this cluster has granted, to another leader or to itself. It has one holder at a

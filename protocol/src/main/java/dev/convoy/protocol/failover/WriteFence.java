@@ -4,10 +4,10 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.ShardSurvey;
-import dev.convoy.protocol.controller.Completeness;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.TailSources;
-import dev.convoy.protocol.controller.Transaction;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.merge.TailSources;
+import dev.convoy.protocol.controller.state.Transaction;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

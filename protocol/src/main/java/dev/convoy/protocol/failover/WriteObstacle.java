@@ -3,7 +3,7 @@ package dev.convoy.protocol.failover;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import org.jspecify.annotations.Nullable;
 
 /** Why a cluster does not itself take writes, as one of its nodes sees it. */

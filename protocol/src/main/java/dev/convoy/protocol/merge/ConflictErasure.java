@@ -11,7 +11,7 @@ import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
-import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.leadership.Completeness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -7,7 +7,7 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.Lifetime;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RecordResponse;
-import dev.convoy.protocol.controller.CatalogMarks;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
 import java.util.List;
 import java.util.Map;
 

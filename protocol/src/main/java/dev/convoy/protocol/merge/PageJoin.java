@@ -13,7 +13,7 @@ import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
-import dev.convoy.protocol.controller.HiddenBranches;
+import dev.convoy.protocol.controller.merge.HiddenBranches;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Predicate;

@@ -12,7 +12,7 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
 import dev.convoy.model.merge.Lifetime;
-import dev.convoy.protocol.controller.CatalogMarks;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -9,7 +9,7 @@ import dev.convoy.model.merge.Lifetime;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.EpochProofs;
+import dev.convoy.protocol.controller.leadership.EpochProofs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

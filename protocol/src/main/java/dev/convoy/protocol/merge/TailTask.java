@@ -12,7 +12,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.TailRequest;
-import dev.convoy.protocol.controller.TailSources;
+import dev.convoy.protocol.controller.merge.TailSources;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.leadership.Completeness;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -4,6 +4,9 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.log.LogSummary;
+import dev.convoy.protocol.replication.log.LostLog;
+import dev.convoy.protocol.replication.log.Quorum;
 
 /**
  * Every decision about a damaged copy; {@link DamagedShards} and {@link Rebuild} carry them out.
@@ -104,7 +107,7 @@ public final class CopyFailurePolicy {
   }
 
   /** Until it has an upstream, a follower's copy may hold a tail that the leader lacks. */
-  static boolean hasUpstream(ShardPlacement placement, IndexInfo index) {
+  public static boolean hasUpstream(ShardPlacement placement, IndexInfo index) {
     return index.hasFollow() && placement.hasUpstream();
   }
 }

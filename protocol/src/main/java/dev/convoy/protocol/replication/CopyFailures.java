@@ -1,6 +1,8 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
+import dev.convoy.protocol.replication.message.ReplicationEvent;
 
 /** Applies the {@link CopyFailurePolicy} to a copy that has just failed. */
 final class CopyFailures {

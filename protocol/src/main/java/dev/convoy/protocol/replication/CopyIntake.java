@@ -1,5 +1,9 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.protocol.replication.log.LostLog;
+import dev.convoy.protocol.replication.message.FeedStart;
+import dev.convoy.protocol.replication.message.ReplicationEvent;
+import dev.convoy.protocol.replication.message.SourceTarget;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

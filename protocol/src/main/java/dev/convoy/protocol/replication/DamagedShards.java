@@ -2,6 +2,8 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.boot.BootValidator;
+import dev.convoy.protocol.replication.log.LostLog;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -5,6 +5,11 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.replication.log.LogSummary;
+import dev.convoy.protocol.replication.log.LogWindow;
+import dev.convoy.protocol.replication.log.TermHistory;
+import dev.convoy.protocol.replication.message.FeedStart;
+import dev.convoy.protocol.replication.message.Wire;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,9 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.protocol.controller.MemberReports;
+import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.replication.log.LogSummary;
+import dev.convoy.protocol.replication.message.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether, and from which position, a copy serves a subscriber. */

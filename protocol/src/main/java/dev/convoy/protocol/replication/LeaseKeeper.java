@@ -2,6 +2,7 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.message.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -4,6 +4,8 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
+import dev.convoy.protocol.replication.log.TermHistory;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -4,16 +4,17 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.VersionRange;
+import dev.convoy.protocol.replication.log.TermHistory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** Collects the log entries of all copies into frames, which {@link LogReplay} reads. */
-final class LogWriter {
-  static final int FORMAT_VERSION = 1;
+public final class LogWriter {
+  public static final int FORMAT_VERSION = 1;
   static final VersionRange READABLE_VERSIONS =
       new VersionRange("a frame of the write-ahead log", 1, FORMAT_VERSION);
-  static final int APPEND = 0;
-  static final int RESET = 1;
+  public static final int APPEND = 0;
+  public static final int RESET = 1;
   static final int RESET_WITH_PLACEMENT = 2;
 
   /** Summaries take less than 1% of the log. */

@@ -5,6 +5,8 @@ import dev.convoy.model.proto.RetentionLeases;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.replication.log.Quorum;
+import dev.convoy.protocol.replication.log.TermHistory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
 import java.util.List;
 
 /**

@@ -6,6 +6,8 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.replication.log.Quorum;
+import dev.convoy.protocol.replication.message.ReplicationEvent;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -5,6 +5,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.log.LogWindow;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

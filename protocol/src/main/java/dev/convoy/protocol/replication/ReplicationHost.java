@@ -3,6 +3,10 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.replication.log.LostLog;
+import dev.convoy.protocol.replication.log.SavedLog;
+import dev.convoy.protocol.replication.message.ReplicationEvent;
+import dev.convoy.protocol.replication.message.SourceFrame;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -10,9 +10,17 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.CatalogMirror;
-import dev.convoy.protocol.controller.Completeness;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.following.CatalogMirror;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.replication.boot.BootValidator;
+import dev.convoy.protocol.replication.log.LostLog;
+import dev.convoy.protocol.replication.log.Quorum;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
+import dev.convoy.protocol.replication.log.StalledVoters;
+import dev.convoy.protocol.replication.message.ReplicationEvent;
+import dev.convoy.protocol.replication.message.Sender;
+import dev.convoy.protocol.replication.message.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -51,12 +59,12 @@ public final class ReplicationNode {
     this.node = new NodeContext(nodeName, sessionId, settings, host);
   }
 
-  ShardCopy restoreCopy(
+  public ShardCopy restoreCopy(
       RecoveredCopy recovered, ShardPlacement placement, CopyHost host, boolean mayVote) {
     return new ShardCopy(node, recovered, placement.getCreatedVersion(), host, !mayVote);
   }
 
-  void restoreFailedCopy(CopyFailure failure, long flushedEnd) {
+  public void restoreFailedCopy(CopyFailure failure, long flushedEnd) {
     node.host.onEvent(
         new ReplicationEvent(
             ReplicationEvent.Type.DAMAGE,
@@ -66,11 +74,11 @@ public final class ReplicationNode {
     CopyFailures.setAside(node, failure, flushedEnd);
   }
 
-  void recordMissedBoot() {
+  public void recordMissedBoot() {
     node.hasMissedBoot = true;
   }
 
-  void restoreDamage(ShardId shardId, LostLog lostLog) {
+  public void restoreDamage(ShardId shardId, LostLog lostLog) {
     node.damagedShards.restoreDamage(shardId, lostLog);
   }
 

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.replication.log.TermHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

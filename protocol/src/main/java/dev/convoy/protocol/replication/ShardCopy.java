@@ -5,6 +5,12 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.replication.log.LogSummary;
+import dev.convoy.protocol.replication.log.Quorum;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
+import dev.convoy.protocol.replication.log.TermHistory;
+import dev.convoy.protocol.replication.message.ReplicationEvent;
+import dev.convoy.protocol.replication.message.Wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,11 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.log.LogSummary;
+import dev.convoy.protocol.replication.log.LogWindow;
+import dev.convoy.protocol.replication.log.LostLog;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
+import dev.convoy.protocol.replication.log.TermHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

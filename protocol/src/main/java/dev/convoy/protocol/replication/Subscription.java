@@ -6,6 +6,10 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.replication.log.LogSummary;
+import dev.convoy.protocol.replication.message.FeedStart;
+import dev.convoy.protocol.replication.message.SourceTarget;
+import dev.convoy.protocol.replication.message.Wire;
 
 /** One copy's intake of history from its source. The counterpart is {@link Feed}. */
 final class Subscription {

@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.protocol.replication.log.LogWindow;
+import dev.convoy.protocol.replication.log.StalledVoters;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;

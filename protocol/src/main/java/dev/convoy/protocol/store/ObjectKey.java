@@ -3,7 +3,7 @@ package dev.convoy.protocol.store;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.leadership.Boots;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.convoy.protocol.store;
 
 import dev.convoy.model.proto.StoreCommand;
-import dev.convoy.protocol.controller.StoreCommands;
+import dev.convoy.protocol.controller.placement.StoreCommands;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

@@ -3,7 +3,7 @@ package dev.convoy.protocol.store;
 import dev.convoy.model.proto.BootInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.StoreClaim;
-import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.leadership.Boots;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

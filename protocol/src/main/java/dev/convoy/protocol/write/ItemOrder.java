@@ -5,7 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.protocol.controller.BackingIndexNames;
+import dev.convoy.protocol.controller.catalog.BackingIndexNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

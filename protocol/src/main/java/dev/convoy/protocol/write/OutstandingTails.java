@@ -13,12 +13,12 @@ import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.CatalogMarks;
-import dev.convoy.protocol.controller.Completeness;
-import dev.convoy.protocol.controller.EpochProofs;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.MemberReports;
-import dev.convoy.protocol.controller.Members;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.EpochProofs;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
 
 /**
  * Tells whether writes that a former leader acknowledged may yet be merged, so that a write whose

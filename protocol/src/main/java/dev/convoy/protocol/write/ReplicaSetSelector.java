@@ -5,7 +5,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;

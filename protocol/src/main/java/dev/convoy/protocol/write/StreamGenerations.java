@@ -9,7 +9,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.TimeRangeSet;
-import dev.convoy.protocol.controller.Upgrades;
+import dev.convoy.protocol.controller.leadership.Upgrades;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -4,8 +4,8 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.Resource;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.Streams;
+import dev.convoy.protocol.controller.catalog.Streams;
+import dev.convoy.protocol.controller.leadership.Leadership;
 
 /** A client's guard against creating a plain index by a write to a name that is not set up. */
 public enum TargetRequirement {

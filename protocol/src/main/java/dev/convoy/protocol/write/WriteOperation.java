@@ -11,7 +11,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.Following;
+import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.write.ShardBatch.Phase;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -20,7 +20,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.compaction.CompactionStep.Blocker;
-import dev.convoy.protocol.controller.StoreCommands;
+import dev.convoy.protocol.controller.placement.StoreCommands;
 import dev.convoy.protocol.replication.HistoryDemand;
 import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;

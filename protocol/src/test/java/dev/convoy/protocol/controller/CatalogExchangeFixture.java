@@ -8,6 +8,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.catalog.CatalogPoll;
 import dev.convoy.protocol.catalog.CatalogPoller;
 import dev.convoy.protocol.catalog.FollowerCatalogs;
+import dev.convoy.protocol.controller.leadership.RoleChanges;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /** Runs the catalog pollers of some clusters against each other, without delay or failures. */
-final class CatalogExchangeFixture implements CatalogPoller.Effects {
+public final class CatalogExchangeFixture implements CatalogPoller.Effects {
   private static final int ROUND_COUNT = 8;
 
   private final ControllerFixture cluster;
@@ -32,7 +33,7 @@ final class CatalogExchangeFixture implements CatalogPoller.Effects {
   }
 
   /** Makes {@code members} follow {@code leader}, and polls until their catalogs are stable. */
-  static void exchangeCatalogs(ControllerFixture leader, ControllerFixture... members) {
+  public static void exchangeCatalogs(ControllerFixture leader, ControllerFixture... members) {
     exchangeCatalogs(ROUND_COUNT, leader, members);
   }
 

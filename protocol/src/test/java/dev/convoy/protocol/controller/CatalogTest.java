@@ -9,6 +9,8 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Rollover;
+import dev.convoy.protocol.controller.lifecycle.Lifecycle;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.time.Duration;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;

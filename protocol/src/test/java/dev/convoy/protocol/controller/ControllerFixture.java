@@ -19,6 +19,16 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.UpdateIndexSettings;
+import dev.convoy.protocol.controller.following.CatalogExport;
+import dev.convoy.protocol.controller.following.CatalogMirror;
+import dev.convoy.protocol.controller.leadership.Incarnations;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.merge.CatalogAdoption;
+import dev.convoy.protocol.controller.merge.TailSources;
+import dev.convoy.protocol.controller.placement.Topology;
+import dev.convoy.protocol.controller.settings.MappingMerger;
+import dev.convoy.protocol.controller.state.ChangedKeys;
+import dev.convoy.protocol.controller.state.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,7 +98,7 @@ public final class ControllerFixture {
     return result;
   }
 
-  void register(int index) {
+  public void register(int index) {
     execute(
         Command.newBuilder()
             .setRegisterNode(
@@ -101,18 +111,18 @@ public final class ControllerFixture {
                             .setHoldsData(true))));
   }
 
-  void setAlive(String node, boolean alive) {
+  public void setAlive(String node, boolean alive) {
     controller.setNodeAlive(node, alive, nowMillis);
   }
 
-  void putSetting(String key, String value) {
+  public void putSetting(String key, String value) {
     execute(
         Command.newBuilder()
             .setUpdateClusterSettings(SettingsChange.newBuilder().putUpdated(key, value)));
   }
 
   /** Single quotes in {@code json} stand for double quotes. */
-  void putResource(Resource.Kind kind, String resourceName, String json) {
+  public void putResource(Resource.Kind kind, String resourceName, String json) {
     execute(
         Command.newBuilder()
             .setPutResource(
@@ -122,7 +132,7 @@ public final class ControllerFixture {
                     .setJson(json.replace('\'', '"'))));
   }
 
-  void putStreamTemplate(String settingsJson) {
+  public void putStreamTemplate(String settingsJson) {
     putResource(
         Resource.Kind.INDEX_TEMPLATE,
         "events",
@@ -131,17 +141,17 @@ public final class ControllerFixture {
             + "}}");
   }
 
-  void createStreams(int count) {
+  public void createStreams(int count) {
     for (int i = 0; i < count; i++) {
       create("events-" + i);
     }
   }
 
-  void create(String target) {
+  public void create(String target) {
     execute(Command.newBuilder().setAutoCreate(target));
   }
 
-  CommandResult rollOver(String stream) {
+  public CommandResult rollOver(String stream) {
     CommandResult result =
         execute(Command.newBuilder().setRollover(Rollover.newBuilder().setStream(stream)));
     IndexInfo previous = getIndex(result.getOldIndex());
@@ -157,11 +167,11 @@ public final class ControllerFixture {
     return result;
   }
 
-  void deleteIndex(String index) {
+  public void deleteIndex(String index) {
     execute(Command.newBuilder().setDeleteIndex(getIndex(index).getUuid()));
   }
 
-  void putIndexSetting(String index, String key, String value) {
+  public void putIndexSetting(String index, String key, String value) {
     execute(
         Command.newBuilder()
             .setUpdateIndexSettings(
@@ -170,21 +180,21 @@ public final class ControllerFixture {
                     .setChange(SettingsChange.newBuilder().putUpdated(key, value))));
   }
 
-  IndexInfo getIndex(String index) {
+  public IndexInfo getIndex(String index) {
     return getState().indicesByName().get(index);
   }
 
-  ShardPlacement getShard(String index) {
+  public ShardPlacement getShard(String index) {
     return getState().shards().get(new ShardId(getIndex(index).getUuid(), 0));
   }
 
-  List<String> listBackingIndices(String stream) {
+  public List<String> listBackingIndices(String stream) {
     return getState().streams().get(stream).getIndexUuidsList().stream()
         .map(uuid -> getState().indices().get(uuid).getName())
         .toList();
   }
 
-  void report(ShardPlacement shard, ShardReport.Builder report) {
+  public void report(ShardPlacement shard, ShardReport.Builder report) {
     execute(
         Command.newBuilder()
             .setReportShards(
@@ -198,7 +208,7 @@ public final class ControllerFixture {
     report(shard, ShardReport.newBuilder().setTailRecovered(source).setReportRound(round));
   }
 
-  void recordSample(String index, long operationCount) {
+  public void recordSample(String index, long operationCount) {
     recordSamples(
         List.of(
             ShardSample.newBuilder()
@@ -209,16 +219,16 @@ public final class ControllerFixture {
                 .build()));
   }
 
-  void recordSamples(List<ShardSample> samples) {
+  public void recordSamples(List<ShardSample> samples) {
     controller.recordSamples(samples, nowMillis);
   }
 
   /** Moves the wall clock, and not the monotonic clock. */
-  void shiftWallClock(Duration offset) {
+  public void shiftWallClock(Duration offset) {
     nowMillis += offset.toMillis();
   }
 
-  void advance(Duration duration) {
+  public void advance(Duration duration) {
     advanceWithoutTick(duration);
     controller.tick(nowMillis);
   }
@@ -234,7 +244,7 @@ public final class ControllerFixture {
   }
 
   /** Lets every primary that has a majority take one step. */
-  void stepPrimaries() {
+  public void stepPrimaries() {
     var topology = new Topology(getState().nodes().values());
     for (ShardPlacement shard : getState().shards().values()) {
       if (!topology.hasLiveMajority(shard.getVotersList())) {
@@ -250,7 +260,7 @@ public final class ControllerFixture {
     }
   }
 
-  void runUntilStable() {
+  public void runUntilStable() {
     for (int round = 0; round < 200; round++) {
       long version = getState().version();
       advance(Duration.ofSeconds(5));
@@ -263,15 +273,15 @@ public final class ControllerFixture {
     throw new AssertionError("the placement does not converge");
   }
 
-  List<ClusterState> listStates() {
+  public List<ClusterState> listStates() {
     return states;
   }
 
-  void update(Consumer<Transaction> change) {
+  public void update(Consumer<Transaction> change) {
     controller.update(nowMillis, change);
   }
 
-  void follow(ControllerFixture leader, String pattern) {
+  public void follow(ControllerFixture leader, String pattern) {
     putResource(
         Resource.Kind.AUTO_FOLLOW_PATTERN,
         "pattern",
@@ -287,18 +297,18 @@ public final class ControllerFixture {
   }
 
   /** Applies the leader's catalog changes and returns them. */
-  MetadataDelta mirror(ControllerFixture leader) {
+  public MetadataDelta mirror(ControllerFixture leader) {
     MetadataDelta update =
         leader.exportCatalog((int) CatalogMirror.getAppliedVersion(getState().cluster()), name);
     update(transaction -> CatalogMirror.apply(transaction, update));
     return update;
   }
 
-  void promote(long epoch) {
+  public void promote(long epoch) {
     update(transaction -> Leadership.promote(transaction, epoch, Leadership.Handover.NONE));
   }
 
-  void enterEpochOf(ControllerFixture leader) {
+  public void enterEpochOf(ControllerFixture leader) {
     update(
         transaction ->
             Leadership.followLeader(
@@ -306,7 +316,7 @@ public final class ControllerFixture {
   }
 
   /** Boots from {@code backup}, which is an earlier result of {@link #getState}. */
-  void restoreState(ClusterState backup) {
+  public void restoreState(ClusterState backup) {
     deltas.subList((int) backup.version(), deltas.size()).clear();
     states.subList((int) backup.version() + 1, states.size()).clear();
     nowMillis += 10_000;
@@ -319,13 +329,13 @@ public final class ControllerFixture {
   }
 
   /** Makes {@code source} follow this cluster, and adopts its indices. */
-  void adopt(ControllerFixture source) {
+  public void adopt(ControllerFixture source) {
     source.enterEpochOf(this);
     MetadataDelta snapshot = source.exportCatalog(0, name);
     update(transaction -> CatalogAdoption.apply(transaction, snapshot));
   }
 
-  MetadataDelta exportCatalog(int knownVersion, String reader) {
+  public MetadataDelta exportCatalog(int knownVersion, String reader) {
     ClusterState state = getState();
     ClusterState base = states.get(knownVersion);
     return CatalogExport.export(

@@ -7,6 +7,8 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Unfollow;
+import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.leadership.Incarnations;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.Command;
+import dev.convoy.protocol.controller.catalog.FieldTypeConflicts;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

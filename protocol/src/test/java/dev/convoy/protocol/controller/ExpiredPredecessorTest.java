@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.controller.lifecycle.Retention;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

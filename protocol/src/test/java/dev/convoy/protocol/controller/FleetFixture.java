@@ -9,6 +9,7 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
+import dev.convoy.protocol.controller.leadership.RoleChanges;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,20 +25,20 @@ import java.util.stream.IntStream;
 /**
  * A leader and a follower whose 400 streams have Zipf rates, roll hourly and are kept for a week.
  */
-final class FleetFixture {
-  static final int STREAM_COUNT = 400;
+public final class FleetFixture {
+  public static final int STREAM_COUNT = 400;
 
   private static final long EVENT_BYTES = 100;
 
-  final double[] rates = new double[STREAM_COUNT];
-  ControllerFixture leader;
-  ControllerFixture follower;
+  public final double[] rates = new double[STREAM_COUNT];
+  public ControllerFixture leader;
+  public ControllerFixture follower;
 
   private final Map<ShardId, Long> ends = new HashMap<>();
   private boolean isFollowing = true;
 
   /** The streams are created evenly over {@code creationPeriod}, which staggers their rollovers. */
-  FleetFixture(
+  public FleetFixture(
       int leaderNodeCount, int followerNodeCount, double totalRate, Duration creationPeriod) {
     double zipfSum = IntStream.rangeClosed(1, STREAM_COUNT).mapToDouble(rank -> 1.0 / rank).sum();
     Arrays.setAll(rates, rank -> totalRate / zipfSum / (rank + 1));
@@ -61,7 +62,7 @@ final class FleetFixture {
   }
 
   /** Writes for {@code duration}, and then lets the lifecycle do everything that is due. */
-  void runFor(Duration duration) {
+  public void runFor(Duration duration) {
     List<ShardPlacement> writeShards = listWriteShards(leader);
     recordWrites(duration);
     ClusterState before;
@@ -76,7 +77,7 @@ final class FleetFixture {
     recordWrites(Duration.ZERO);
   }
 
-  void promoteFollower() {
+  public void promoteFollower() {
     follower.promote(2);
     follower.update(RoleChanges::finishChange);
     ControllerFixture formerLeader = leader;
@@ -87,7 +88,7 @@ final class FleetFixture {
   }
 
   /** Returns the most nodes that a bulk with generated ids for every stream can contact. */
-  int countPrimariesPerBulk() {
+  public int countPrimariesPerBulk() {
     List<List<ShardPlacement>> indices =
         IntStream.range(0, STREAM_COUNT).mapToObj(rank -> listWriteShards(leader, rank)).toList();
     return IntStream.range(0, 12)
@@ -105,7 +106,7 @@ final class FleetFixture {
   /**
    * Returns the events per second of each node that is one of {@code getNodes} of a write shard.
    */
-  Map<String, Double> sumRates(
+  public Map<String, Double> sumRates(
       ControllerFixture cluster, Function<ShardPlacement, List<String>> getNodes) {
     Map<String, Double> ratesByNode = new HashMap<>();
     for (int rank = 0; rank < STREAM_COUNT; rank++) {
@@ -119,7 +120,7 @@ final class FleetFixture {
   }
 
   /** Returns the bytes of the fullest node divided by the mean. */
-  double computeByteImbalance(ControllerFixture cluster) {
+  public double computeByteImbalance(ControllerFixture cluster) {
     ClusterState state = cluster.getState();
     Map<String, Long> eventsByNode = new HashMap<>();
     state
@@ -137,7 +138,7 @@ final class FleetFixture {
   }
 
   /** Returns the nodes of one zone that a search of a whole stream reads, weighted by rate. */
-  double computeNodesPerSearch(ControllerFixture cluster) {
+  public double computeNodesPerSearch(ControllerFixture cluster) {
     ClusterState state = cluster.getState();
     double weightedCount = 0;
     for (int rank = 0; rank < STREAM_COUNT; rank++) {
@@ -154,18 +155,18 @@ final class FleetFixture {
     return weightedCount / Arrays.stream(rates).sum();
   }
 
-  List<ShardSample> listAllSamples(ControllerFixture cluster) {
+  public List<ShardSample> listAllSamples(ControllerFixture cluster) {
     return cluster.getState().shards().keySet().stream().map(this::createSample).toList();
   }
 
-  static List<ShardPlacement> listWriteShards(ControllerFixture cluster) {
+  public static List<ShardPlacement> listWriteShards(ControllerFixture cluster) {
     return IntStream.range(0, STREAM_COUNT)
         .boxed()
         .flatMap(rank -> listWriteShards(cluster, rank).stream())
         .toList();
   }
 
-  static List<ShardPlacement> listWriteShards(ControllerFixture cluster, int rank) {
+  public static List<ShardPlacement> listWriteShards(ControllerFixture cluster, int rank) {
     ClusterState state = cluster.getState();
     return listShards(state, state.streams().get("events-" + rank).getIndexUuidsList().getLast());
   }

@@ -8,6 +8,8 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.leadership.MemberReports;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

@@ -8,6 +8,8 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.merge.TailSources;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.MinCheckpoint;
 import org.junit.jupiter.api.BeforeEach;

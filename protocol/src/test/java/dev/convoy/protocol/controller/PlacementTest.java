@@ -10,6 +10,7 @@ import dev.convoy.model.proto.RetentionLeases;
 import dev.convoy.model.proto.SetNodeDraining;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;

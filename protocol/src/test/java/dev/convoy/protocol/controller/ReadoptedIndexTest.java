@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Unfollow;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.Members;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

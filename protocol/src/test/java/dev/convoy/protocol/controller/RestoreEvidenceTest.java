@@ -8,6 +8,12 @@ import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.controller.leadership.BootPositions;
+import dev.convoy.protocol.controller.leadership.Boots;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.EpochProofs;
+import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.controller.leadership.Members;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

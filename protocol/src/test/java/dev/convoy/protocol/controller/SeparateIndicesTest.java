@@ -3,6 +3,9 @@ package dev.convoy.protocol.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.MemberReports;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -4,20 +4,23 @@ import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCata
 
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.following.CatalogExport;
+import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.merge.CatalogAdoption;
 import java.util.List;
 
 /** Two clusters, and the catalog changes that tests of mirroring and merging share. */
-abstract class TwoClusterTestCase {
-  final ControllerFixture home = new ControllerFixture("home", 3, "east");
-  final ControllerFixture east = new ControllerFixture("east", 3, "home");
+public abstract class TwoClusterTestCase {
+  public final ControllerFixture home = new ControllerFixture("home", 3, "east");
+  public final ControllerFixture east = new ControllerFixture("east", 3, "home");
 
-  void promoteEastAndMerge() {
+  public void promoteEastAndMerge() {
     east.promote(2);
     exchangeCatalogs(east, home);
   }
 
   /** Makes east mirror home as a member of its group, and offer its own indices. */
-  void joinEastToGroup() {
+  public void joinEastToGroup() {
     east.update(
         transaction ->
             transaction.updateCluster(
@@ -32,7 +35,7 @@ abstract class TwoClusterTestCase {
   }
 
   /** Runs the first step of a report, for which the write lease waits. */
-  void mergeChangesOfHome() {
+  public void mergeChangesOfHome() {
     var marks = east.getState().cluster().getCatalog().getSeenVersionsMap();
     east.update(
         transaction ->
@@ -41,15 +44,15 @@ abstract class TwoClusterTestCase {
   }
 
   /** Puts a policy without rollover, which deletes after {@code hours}. */
-  static void putPolicy(ControllerFixture cluster, String name, int hours) {
+  public static void putPolicy(ControllerFixture cluster, String name, int hours) {
     putPolicy(cluster, name, "", hours);
   }
 
-  static void putStreamPolicy(ControllerFixture cluster, String name, int hours) {
+  public static void putStreamPolicy(ControllerFixture cluster, String name, int hours) {
     putPolicy(cluster, name, "'hot':{'actions':{'rollover':{'max_age':'1h'}}},", hours);
   }
 
-  static void putStreamTemplate(
+  public static void putStreamTemplate(
       ControllerFixture cluster, String name, String pattern, String policy) {
     cluster.putResource(
         Resource.Kind.INDEX_TEMPLATE,
@@ -57,37 +60,37 @@ abstract class TwoClusterTestCase {
         "{'index_patterns':'%s','data_stream':{},%s}".formatted(pattern, formatContent(policy)));
   }
 
-  static void putPlainTemplate(ControllerFixture cluster, String pattern, String policy) {
+  public static void putPlainTemplate(ControllerFixture cluster, String pattern, String policy) {
     cluster.putResource(
         Resource.Kind.INDEX_TEMPLATE,
         "plain",
         "{'index_patterns':'%s',%s}".formatted(pattern, formatContent(policy)));
   }
 
-  static void putComponent(ControllerFixture cluster, String name, String policy) {
+  public static void putComponent(ControllerFixture cluster, String name, String policy) {
     cluster.putResource(Resource.Kind.COMPONENT_TEMPLATE, name, "{" + formatContent(policy) + "}");
   }
 
   /** Puts the template of the streams {@code events-*}. */
-  static void putComposedTemplate(ControllerFixture cluster, String componentsJson) {
+  public static void putComposedTemplate(ControllerFixture cluster, String componentsJson) {
     cluster.putResource(
         Resource.Kind.INDEX_TEMPLATE,
         "events",
         "{'index_patterns':'events-*','data_stream':{},'composed_of':" + componentsJson + "}");
   }
 
-  static void createIndex(ControllerFixture cluster, String name, String key, String value) {
+  public static void createIndex(ControllerFixture cluster, String name, String key, String value) {
     Command.Builder command = Command.newBuilder();
     command.getCreateIndexBuilder().setName(name).putSettings(key, value);
     cluster.execute(command);
   }
 
-  static void deleteResource(ControllerFixture cluster, Resource.Kind kind, String name) {
+  public static void deleteResource(ControllerFixture cluster, Resource.Kind kind, String name) {
     cluster.execute(
         Command.newBuilder().setDeleteResource(Resource.newBuilder().setKind(kind).setName(name)));
   }
 
-  static void addAlias(ControllerFixture cluster, String alias, String target) {
+  public static void addAlias(ControllerFixture cluster, String alias, String target) {
     Command.Builder command = Command.newBuilder();
     command.getUpdateAliasesBuilder().addChangesBuilder().setAlias(alias).setTarget(target);
     cluster.execute(command);

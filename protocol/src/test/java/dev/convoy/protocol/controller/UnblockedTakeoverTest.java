@@ -9,6 +9,9 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Rollover;
+import dev.convoy.protocol.controller.catalog.ConflictStreamName;
+import dev.convoy.protocol.controller.merge.CatalogChanges;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

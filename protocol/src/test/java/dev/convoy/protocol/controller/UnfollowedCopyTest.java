@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
+import dev.convoy.protocol.controller.lifecycle.LifecyclePolicies;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -36,7 +36,7 @@ import dev.convoy.model.proto.RetryWindowInfo;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
 import dev.convoy.model.proto.TimeRangeSet;
-import dev.convoy.protocol.controller.CatalogMarks;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;

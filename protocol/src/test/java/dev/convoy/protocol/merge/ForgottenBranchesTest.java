@@ -12,7 +12,7 @@ import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.protocol.controller.BootOrder;
+import dev.convoy.protocol.controller.leadership.BootOrder;
 import org.junit.jupiter.api.Test;
 
 class ForgottenBranchesTest {

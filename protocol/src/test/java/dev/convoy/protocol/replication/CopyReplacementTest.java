@@ -13,6 +13,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.failover.EndSurvey;
+import dev.convoy.protocol.replication.message.ReplicationEvent;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

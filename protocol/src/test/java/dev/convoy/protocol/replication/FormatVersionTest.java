@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.protocol.replication.boot.BootRecord;
+import dev.convoy.protocol.replication.message.Wire;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -6,6 +6,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;

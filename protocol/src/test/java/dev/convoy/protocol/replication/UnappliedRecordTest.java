@@ -8,6 +8,8 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.log.LostLog;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.log.StalledVoters;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

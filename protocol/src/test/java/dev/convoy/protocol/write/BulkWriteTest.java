@@ -20,7 +20,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.TimeRangeSet;
-import dev.convoy.protocol.controller.Following;
+import dev.convoy.protocol.controller.following.Following;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

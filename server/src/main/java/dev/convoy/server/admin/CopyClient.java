@@ -15,7 +15,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.server.admin.CopyReport.Role;
 import dev.convoy.server.http.RestRequest;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
 import dev.convoy.server.runtime.Futures;
 import dev.convoy.transport.Action;
@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs an operation on every copy of some shards, with one request per node. */
-final class CopyClient {
+public final class CopyClient {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MAINTENANCE_TIMEOUT = Duration.ofHours(12);
   private static final Comparator<CopyReport> REPORT_ORDER =
@@ -46,7 +46,7 @@ final class CopyClient {
   private final MetadataService metadata;
   private final NodeClient nodes;
 
-  CopyClient(MetadataService metadata, NodeClient nodes) {
+  public CopyClient(MetadataService metadata, NodeClient nodes) {
     this.metadata = metadata;
     this.nodes = nodes;
   }
@@ -55,7 +55,7 @@ final class CopyClient {
    * Makes one attempt to bring every copy to {@code token}, in which position 0 stands for all that
    * the shard has committed. Never fails, as {@link #run}.
    */
-  CompletableFuture<List<CopyReport>> waitUntilApplied(CheckpointToken token) {
+  public CompletableFuture<List<CopyReport>> waitUntilApplied(CheckpointToken token) {
     Map<ShardId, Long> unknownEnds = new HashMap<>(token.committedEnds());
     unknownEnds.values().removeIf(end -> end != 0);
     return run(Operation.READ_STATE, unknownEnds)
@@ -74,7 +74,7 @@ final class CopyClient {
   }
 
   /** Returns the highest committed end that any of {@code reports} has for each shard. */
-  static Map<ShardId, Long> getCommittedEnds(List<CopyReport> reports) {
+  public static Map<ShardId, Long> getCommittedEnds(List<CopyReport> reports) {
     Map<ShardId, Long> ends = new HashMap<>();
     reports.forEach(
         copy -> ends.merge(copy.shardId(), copy.status().getKnownCommittedEnd(), Math::max));
@@ -102,11 +102,11 @@ final class CopyClient {
   }
 
   /** Runs on the shards of the request's target. */
-  CompletableFuture<List<CopyReport>> run(Operation operation, RestRequest request) {
+  public CompletableFuture<List<CopyReport>> run(Operation operation, RestRequest request) {
     return run(operation, TargetResolver.resolveIndices(metadata.getState(), request), 0);
   }
 
-  CompletableFuture<List<CopyReport>> run(
+  public CompletableFuture<List<CopyReport>> run(
       Operation operation, List<IndexInfo> indices, long argument) {
     Map<ShardId, Long> argumentsByShard = new HashMap<>();
     for (IndexInfo index : indices) {
@@ -118,7 +118,7 @@ final class CopyClient {
   }
 
   /** Never fails: the report of a copy that did not answer holds the error. */
-  CompletableFuture<List<CopyReport>> run(
+  public CompletableFuture<List<CopyReport>> run(
       Operation operation, Map<ShardId, Long> argumentsByShard) {
     return sendRequests(operation, argumentsByShard, _ -> ByteString.EMPTY);
   }
@@ -149,7 +149,7 @@ final class CopyClient {
   }
 
   /** Returns what each data node has left of deleted indices. A silent node may have any file. */
-  CompletableFuture<List<Map.Entry<String, CopyResponse>>> readDeletedShards() {
+  public CompletableFuture<List<Map.Entry<String, CopyResponse>>> readDeletedShards() {
     byte[] payload =
         CopyRequest.newBuilder().setOperation(Operation.READ_ERASURE).build().toByteArray();
     CopyResponse fallback = CopyResponse.newBuilder().setHasDeletedShardFiles(true).build();

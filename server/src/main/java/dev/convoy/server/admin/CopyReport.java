@@ -11,9 +11,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** One placed copy and what its node answered about it. */
-record CopyReport(IndexInfo index, ShardId shardId, String node, Role role, CopyStatus status) {
+public record CopyReport(
+    IndexInfo index, ShardId shardId, String node, Role role, CopyStatus status) {
   /** A learner is a backup that is still recovering. */
-  enum Role {
+  public enum Role {
     PRIMARY,
     BACKUP,
     LEARNER,
@@ -22,19 +23,19 @@ record CopyReport(IndexInfo index, ShardId shardId, String node, Role role, Copy
     NONE
   }
 
-  static Map<String, List<CopyReport>> groupByIndex(List<CopyReport> copies) {
+  public static Map<String, List<CopyReport>> groupByIndex(List<CopyReport> copies) {
     return copies.stream()
         .collect(
             Collectors.groupingBy(copy -> copy.index.getName(), TreeMap::new, Collectors.toList()));
   }
 
   /** Sums a figure over the primaries, or over all copies. */
-  static long sumStatistic(
+  public static long sumStatistic(
       List<CopyReport> copies, boolean primariesOnly, ToLongFunction<CopyStatus> statistic) {
     return summarizeStatistic(copies, primariesOnly, statistic).getSum();
   }
 
-  static LongSummaryStatistics summarizeStatistic(
+  public static LongSummaryStatistics summarizeStatistic(
       List<CopyReport> copies, boolean primariesOnly, ToLongFunction<CopyStatus> statistic) {
     return copies.stream()
         .filter(copy -> !primariesOnly || copy.role == Role.PRIMARY)
@@ -46,12 +47,12 @@ record CopyReport(IndexInfo index, ShardId shardId, String node, Role role, Copy
     return new CopyReport(index, shardId, node, role, newStatus);
   }
 
-  boolean hasFailed() {
+  public boolean hasFailed() {
     return !status.getError().isEmpty();
   }
 
   /** Returns whether the copy answers reads. */
-  boolean isServing() {
+  public boolean isServing() {
     return status.getState() != CopyStatus.State.RECOVERING;
   }
 }

@@ -16,8 +16,8 @@ import dev.convoy.model.proto.ShardReports;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.http.RestErrors;
-import dev.convoy.server.metadata.CatalogBarrier;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.CatalogBarrier;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.Futures;
 import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
@@ -33,8 +33,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@link CopyClient} for the copies on this node. */
-final class CopyService implements Transport.RequestHandler {
-  static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+public final class CopyService implements Transport.RequestHandler {
+  public static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
 
   /** Below the timeout of {@link CopyClient} for READ_ERASURE. */
@@ -45,7 +45,7 @@ final class CopyService implements Transport.RequestHandler {
   private final Executor blockingExecutor;
   private volatile Supplier<Map<ShardId, Long>> pinnedHistoryStarts = Map::of;
 
-  CopyService(MetadataService metadata, ShardService shards, Executor blockingExecutor) {
+  public CopyService(MetadataService metadata, ShardService shards, Executor blockingExecutor) {
     this.metadata = metadata;
     this.shards = shards;
     this.blockingExecutor = blockingExecutor;
@@ -67,7 +67,7 @@ final class CopyService implements Transport.RequestHandler {
         .thenApply(copies -> CopyResponse.newBuilder().addAllCopies(copies).build().toByteArray());
   }
 
-  void attachSearchContexts(Supplier<Map<ShardId, Long>> historyStarts) {
+  public void attachSearchContexts(Supplier<Map<ShardId, Long>> historyStarts) {
     pinnedHistoryStarts = historyStarts;
   }
 

@@ -7,9 +7,9 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
-import dev.convoy.server.metadata.CatalogBarrier;
-import dev.convoy.server.metadata.CommandBatches;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.CatalogBarrier;
+import dev.convoy.server.metadata.client.CommandBatches;
+import dev.convoy.server.metadata.client.MetadataService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -19,8 +19,8 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Runs a user's deletion of streams or indices. */
-final class Deletions {
-  static final String PURGE_PARAMETER = "purge";
+public final class Deletions {
+  public static final String PURGE_PARAMETER = "purge";
 
   private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(10);
 
@@ -32,7 +32,7 @@ final class Deletions {
    *
    * @param getUuid returns the UUID of an index that the deletion of a target removes
    */
-  static <T> CompletableFuture<RestResponse> submitDeletions(
+  public static <T> CompletableFuture<RestResponse> submitDeletions(
       MetadataService metadata,
       RestRequest request,
       List<T> targets,
@@ -55,7 +55,7 @@ final class Deletions {
   }
 
   /** Completes once no snapshot is in progress, or after a timeout. */
-  static CompletableFuture<?> waitForUploads(
+  public static CompletableFuture<?> waitForUploads(
       MetadataService metadata, RestRequest request, List<DeletedSnapshot> snapshots) {
     return CatalogBarrier.poll(
             () ->

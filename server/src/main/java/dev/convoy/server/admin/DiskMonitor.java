@@ -7,7 +7,7 @@ import dev.convoy.model.proto.SetDiskLevel;
 import dev.convoy.server.config.DiskWatermarks;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.DiskSpace;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.NodeExecutors;
 import java.io.Closeable;

@@ -20,10 +20,10 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Formats where deleted or replaced documents may still be stored in this cluster. */
-final class ErasureReport {
+public final class ErasureReport {
   private ErasureReport() {}
 
-  static ObjectNode formatReport(ClusterState state, List<CopyReport> reports) {
+  public static ObjectNode formatReport(ClusterState state, List<CopyReport> reports) {
     ArrayNode shards = Json.MAPPER.createArrayNode();
     reports.stream()
         .collect(
@@ -47,7 +47,7 @@ final class ErasureReport {
    *
    * @param state precedes the responses, and lists the deleted indices whose copies are retained
    */
-  static ObjectNode addDeletedIndices(
+  public static ObjectNode addDeletedIndices(
       ObjectNode report, ClusterState state, List<Map.Entry<String, CopyResponse>> responses) {
     List<ShardPlacement> retainedShards =
         state.shards().values().stream()

@@ -3,8 +3,8 @@ package dev.convoy.server.admin;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.protocol.controller.IndexSettings;
-import dev.convoy.protocol.controller.VoterCounts;
+import dev.convoy.protocol.controller.settings.IndexSettings;
+import dev.convoy.protocol.controller.settings.VoterCounts;
 import dev.convoy.server.admin.CopyReport.Role;
 import java.util.List;
 import java.util.Locale;
@@ -14,11 +14,12 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The status and the copy counts of a shard, an index or a cluster. */
-record Health(Status status, int activePrimaries, int active, int initializing, int unassigned) {
-  static final Health EMPTY = new Health(Status.GREEN, 0, 0, 0, 0);
+public record Health(
+    Status status, int activePrimaries, int active, int initializing, int unassigned) {
+  public static final Health EMPTY = new Health(Status.GREEN, 0, 0, 0, 0);
 
   /** Ordered from best to worst. */
-  enum Status {
+  public enum Status {
     /** Every configured copy has started. */
     GREEN,
     /** Every primary is active, but a copy is missing, recovering or stale. */
@@ -33,7 +34,7 @@ record Health(Status status, int activePrimaries, int active, int initializing, 
   }
 
   /** Returns the health of each index by name. */
-  static SortedMap<String, Health> assessIndices(
+  public static SortedMap<String, Health> assessIndices(
       ClusterState state, List<IndexInfo> indices, List<CopyReport> reports) {
     Map<String, List<CopyReport>> reportsByIndex = CopyReport.groupByIndex(reports);
     SortedMap<String, Health> result = new TreeMap<>();
@@ -81,7 +82,7 @@ record Health(Status status, int activePrimaries, int active, int initializing, 
     return new Health(status, hasPrimary ? 1 : 0, active, initializing, unassigned);
   }
 
-  Health add(Health other) {
+  public Health add(Health other) {
     return new Health(
         status.compareTo(other.status) >= 0 ? status : other.status,
         activePrimaries + other.activePrimaries,

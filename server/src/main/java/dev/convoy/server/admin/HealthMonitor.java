@@ -8,7 +8,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.admin.Health.Status;
 import dev.convoy.server.http.RestRequest;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
 import dev.convoy.server.runtime.NodeExecutors;
 import java.time.Duration;
@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Asks the copies of some indices for their state, once or until a condition holds. */
-final class HealthMonitor {
-  static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+public final class HealthMonitor {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long INITIAL_POLL_DELAY_MILLIS = 10;
   private static final long MAX_POLL_DELAY_MILLIS = 250;
@@ -33,7 +33,7 @@ final class HealthMonitor {
   private final NodeExecutors executors;
   private final NodeStatisticsService nodes;
 
-  HealthMonitor(
+  public HealthMonitor(
       MetadataService metadata,
       CopyClient copies,
       NodeStatisticsService nodes,
@@ -44,7 +44,7 @@ final class HealthMonitor {
     this.copies = copies;
   }
 
-  CompletableFuture<Assessment> assessIndices(ClusterState state, List<IndexInfo> indices) {
+  public CompletableFuture<Assessment> assessIndices(ClusterState state, List<IndexInfo> indices) {
     return copies
         .run(Operation.READ_STATE, indices, 0)
         .thenApply(
@@ -60,7 +60,7 @@ final class HealthMonitor {
   }
 
   /** Adds the problems that the nodes report, which concern the cluster and not one index. */
-  CompletableFuture<Assessment> addNodeProblems(CompletableFuture<Assessment> indices) {
+  public CompletableFuture<Assessment> addNodeProblems(CompletableFuture<Assessment> indices) {
     return indices.thenCombine(
         nodes.collectProblems(),
         (assessment, problems) ->
@@ -77,7 +77,7 @@ final class HealthMonitor {
   }
 
   /** Completes with the first assessment that meets the condition, or the last one at a timeout. */
-  CompletableFuture<Assessment> waitUntil(
+  public CompletableFuture<Assessment> waitUntil(
       Supplier<CompletableFuture<Assessment>> source,
       Predicate<Assessment> condition,
       Duration timeout) {
@@ -92,7 +92,7 @@ final class HealthMonitor {
   }
 
   /** Completes with whether a new index became as active as {@code wait_for_active_shards} asks. */
-  CompletableFuture<Boolean> waitUntilActive(RestRequest request, String target) {
+  public CompletableFuture<Boolean> waitUntilActive(RestRequest request, String target) {
     String activeShards = request.getParameter("wait_for_active_shards", "1");
     if (activeShards.equals("0")) {
       return CompletableFuture.completedFuture(true);
@@ -130,7 +130,8 @@ final class HealthMonitor {
   }
 
   /** A missing index is red rather than an error, so that a caller can wait for it. */
-  CompletableFuture<Assessment> assessSelection(Function<ClusterState, List<IndexInfo>> selector) {
+  public CompletableFuture<Assessment> assessSelection(
+      Function<ClusterState, List<IndexInfo>> selector) {
     ClusterState state = metadata.getState();
     try {
       return assessIndices(state, selector.apply(state));
@@ -143,24 +144,24 @@ final class HealthMonitor {
   }
 
   /** The health of the requested indices under one cluster state. */
-  record Assessment(
+  public record Assessment(
       ClusterState state, Health total, Map<String, Health> byIndex, List<HealthProblem> problems) {
-    boolean isTargetMissing() {
+    public boolean isTargetMissing() {
       return byIndex.isEmpty() && problems.isEmpty() && total.equals(UNAVAILABLE);
     }
 
-    long countNodes(boolean dataNodesOnly) {
+    public long countNodes(boolean dataNodesOnly) {
       return state.nodes().values().stream()
           .filter(NodeInfo::getAlive)
           .filter(node -> !dataNodesOnly || node.getHoldsData())
           .count();
     }
 
-    int countShards() {
+    public int countShards() {
       return byIndex.keySet().stream().mapToInt(name -> getIndex(name).getShardCount()).sum();
     }
 
-    IndexInfo getIndex(String name) {
+    public IndexInfo getIndex(String name) {
       return Objects.requireNonNull(state.indicesByName().get(name));
     }
   }

@@ -5,7 +5,7 @@ import com.google.protobuf.Parser;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportException;
@@ -15,12 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Sends requests to nodes by name. A request fails as soon as its node is declared dead. */
-final class NodeClient {
+public final class NodeClient {
   private final Transport transport;
   private final MetadataService metadata;
   private final Set<PendingRequest> pendingRequests = ConcurrentHashMap.newKeySet();
 
-  NodeClient(Transport transport, MetadataService metadata) {
+  public NodeClient(Transport transport, MetadataService metadata) {
     this.transport = transport;
     this.metadata = metadata;
     metadata.addListener(

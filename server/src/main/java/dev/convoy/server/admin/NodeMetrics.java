@@ -10,7 +10,7 @@ import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.http.HttpServer;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
@@ -40,7 +40,7 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
   private final NodeConfig config;
   private final NodeStatisticsService.Sources sources;
 
-  NodeMetrics(
+  public NodeMetrics(
       NodeConfig config,
       MonitorRegistry monitor,
       MetadataService metadata,
@@ -68,7 +68,7 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
   }
 
   /** Reads files under {@code /proc}, so it must not run on an I/O thread. */
-  synchronized RestResponse scrape() {
+  public synchronized RestResponse scrape() {
     for (LinkTraffic traffic : sources.traffic().get()) {
       setTrafficCounter("convoy.traffic.bytes", traffic, traffic.getBytes());
       if (traffic.getMessageCount() > 0) {

@@ -5,7 +5,7 @@ import dev.convoy.model.proto.LinkTraffic;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeStatistics;
 import dev.convoy.model.proto.RecoveryStatus;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.Futures;
 import dev.convoy.server.store.RecoveryProgress;
 import dev.convoy.transport.Action;
@@ -24,14 +24,14 @@ public final class NodeStatisticsService {
   private final NodeClient nodes;
   private final Sources sources;
 
-  NodeStatisticsService(MetadataService metadata, NodeClient nodes, Sources sources) {
+  public NodeStatisticsService(MetadataService metadata, NodeClient nodes, Sources sources) {
     this.metadata = metadata;
     this.nodes = nodes;
     this.sources = sources;
   }
 
   /** Never fails: a node that did not answer has default statistics. */
-  CompletableFuture<List<NodeReport>> collectReports() {
+  public CompletableFuture<List<NodeReport>> collectReports() {
     return Futures.collectResults(
         metadata.getState().nodes().values().stream().map(this::requestReport).toList());
   }
@@ -42,7 +42,7 @@ public final class NodeStatisticsService {
             reports -> reports.stream().flatMap(report -> report.listProblems().stream()).toList());
   }
 
-  NodeStatistics readLocalStatistics() {
+  public NodeStatistics readLocalStatistics() {
     Runtime runtime = Runtime.getRuntime();
     return NodeStatistics.newBuilder()
         .addAllTraffic(sources.traffic.get())
@@ -86,8 +86,8 @@ public final class NodeStatisticsService {
       DiskMonitor disk,
       Supplier<List<HealthProblem>> problems) {}
 
-  record NodeReport(NodeInfo node, NodeStatistics statistics) {
-    boolean hasAnswered() {
+  public record NodeReport(NodeInfo node, NodeStatistics statistics) {
+    public boolean hasAnswered() {
       return statistics.getHeapMaxBytes() > 0;
     }
 

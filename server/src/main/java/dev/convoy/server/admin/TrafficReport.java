@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The body of {@code _traffic}: what this cluster's nodes sent, by link and purpose. */
-final class TrafficReport {
+public final class TrafficReport {
   private static final double BYTES_PER_GB = 1e9;
 
   private TrafficReport() {}
@@ -53,7 +53,7 @@ final class TrafficReport {
     }
   }
 
-  static ObjectNode format(NodeConfig config, List<NodeReport> reports) {
+  public static ObjectNode format(NodeConfig config, List<NodeReport> reports) {
     ArrayNode links = Json.MAPPER.createArrayNode();
     Map<LinkKind, Long> bytesByKind = new EnumMap<>(LinkKind.class);
     double totalCost = 0;

@@ -12,8 +12,8 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RecordSkippedRefresh;
 import dev.convoy.model.proto.RefreshedWrites;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.SkippedRefreshes;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.protocol.controller.placement.SkippedRefreshes;
+import dev.convoy.server.metadata.client.MetadataService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ import java.util.stream.Collectors;
  * the writes that {@link SkippedRefreshes} records.
  */
 public final class WriteRefresher {
-  static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  public static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final MetadataService metadata;
   private final Function<CheckpointToken, CompletableFuture<List<CopyReport>>> copyRefresher;
@@ -39,7 +39,7 @@ public final class WriteRefresher {
   private final Duration timeout;
 
   /** {@code copyRefresher} makes one attempt, and {@code retryExecutor} delays the next. */
-  WriteRefresher(
+  public WriteRefresher(
       MetadataService metadata,
       Function<CheckpointToken, CompletableFuture<List<CopyReport>>> copyRefresher,
       Executor retryExecutor,

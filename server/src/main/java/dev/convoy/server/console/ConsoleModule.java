@@ -5,7 +5,7 @@ import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.IOException;

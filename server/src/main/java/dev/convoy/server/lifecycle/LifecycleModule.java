@@ -2,10 +2,10 @@ package dev.convoy.server.lifecycle;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.LifecyclePolicies;
+import dev.convoy.protocol.controller.lifecycle.LifecyclePolicies;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.http.Router;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Transport;

@@ -1,7 +1,7 @@
 package dev.convoy.server.lifecycle;
 
 import dev.convoy.model.RunningTime;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import java.util.concurrent.TimeUnit;
 
 /** Extrapolates the stored {@link RunningTime} on a node between its updates. Thread-safe. */

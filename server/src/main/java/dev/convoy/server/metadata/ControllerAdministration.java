@@ -4,6 +4,8 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.RaftMemberStatus;
+import dev.convoy.server.metadata.client.ControllerDirectory;
+import dev.convoy.server.metadata.raft.NodeProber;
 import dev.convoy.server.runtime.Futures;
 import dev.convoy.transport.Transport;
 import java.util.List;

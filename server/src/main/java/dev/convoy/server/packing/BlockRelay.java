@@ -1,6 +1,6 @@
 package dev.convoy.server.packing;
 
-import dev.convoy.protocol.replication.SourceFrame;
+import dev.convoy.protocol.replication.message.SourceFrame;
 import dev.convoy.server.packing.InboundChannel.UnpackedBlock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.convoy.server.packing;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.packing.RecordPacker;
 import dev.convoy.model.ShardId;
-import dev.convoy.protocol.replication.SourceFrame;
+import dev.convoy.protocol.replication.message.SourceFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

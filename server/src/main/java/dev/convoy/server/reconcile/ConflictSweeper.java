@@ -7,7 +7,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.ConflictErasure;
 import java.io.IOException;

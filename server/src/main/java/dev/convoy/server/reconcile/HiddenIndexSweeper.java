@@ -3,7 +3,7 @@ package dev.convoy.server.reconcile;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.merge.HiddenIndexErasure;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.convoy.server.reconcile;
 
 import dev.convoy.server.copy.ShardService;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.transport.Transport;
 import java.util.concurrent.Semaphore;
 

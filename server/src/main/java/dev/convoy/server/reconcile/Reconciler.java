@@ -21,7 +21,7 @@ import dev.convoy.protocol.replication.CopyFailurePolicy;
 import dev.convoy.server.copy.Corruption;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;

@@ -7,9 +7,9 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.Completeness;
-import dev.convoy.protocol.controller.EpochProofs;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.EpochProofs;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.metadata.MetadataNode;
@@ -22,8 +22,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A node's view of region leadership, for {@code GET /_failover} and as metrics. */
-record FailoverStatus(MetadataNode metadata) {
-  void registerMetrics(MonitorRegistry monitor) {
+public record FailoverStatus(MetadataNode metadata) {
+  public void registerMetrics(MonitorRegistry monitor) {
     monitor.addHealthCheck("following", () -> FollowingProblems.findProblem(metadata.getState()));
     monitor.addGauge(
         "convoy.failover.incomplete", () -> Completeness.mayLackWrites(getCluster()) ? 1 : 0);
@@ -46,13 +46,13 @@ record FailoverStatus(MetadataNode metadata) {
         : obstacle.getDescription();
   }
 
-  ObjectNode describeWritability() {
+  public ObjectNode describeWritability() {
     WriteObstacle obstacle = metadata.findWriteObstacle();
     ObjectNode body = Json.MAPPER.createObjectNode().put("writable", obstacle == null);
     return obstacle == null ? body : body.put("reason", obstacle.getDescription());
   }
 
-  ObjectNode describeLeadership() {
+  public ObjectNode describeLeadership() {
     ClusterState state = metadata.getState();
     ClusterInfo cluster = state.cluster();
     ObjectNode status =

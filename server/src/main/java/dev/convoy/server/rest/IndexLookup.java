@@ -3,7 +3,7 @@ package dev.convoy.server.rest;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.leadership.Completeness;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;

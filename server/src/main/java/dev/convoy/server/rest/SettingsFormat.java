@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Formats flat settings as nested objects, unless the request has {@code flat_settings}. */
-final class SettingsFormat {
+public final class SettingsFormat {
   private SettingsFormat() {}
 
-  static ObjectNode formatSettings(
+  public static ObjectNode formatSettings(
       RestRequest request, Map<String, ? extends @Nullable String> settings) {
     boolean flat = request.getBoolean("flat_settings", false);
     ObjectNode root = Json.MAPPER.createObjectNode();

@@ -9,7 +9,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.ForwardedCredential;
 import dev.convoy.model.proto.Resource;
-import dev.convoy.protocol.controller.Revocations;
+import dev.convoy.protocol.controller.catalog.Revocations;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.Grants;
 import dev.convoy.server.http.Privilege;

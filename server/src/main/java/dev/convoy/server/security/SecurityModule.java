@@ -5,7 +5,7 @@ import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.config.SecurityConfig;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.Router;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.transport.TransportTls;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;

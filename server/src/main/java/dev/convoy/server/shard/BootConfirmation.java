@@ -1,8 +1,8 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.model.proto.Command;
-import dev.convoy.protocol.replication.BootRecord;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.protocol.replication.boot.BootRecord;
+import dev.convoy.server.metadata.client.MetadataService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;

@@ -2,7 +2,7 @@ package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.RecordBatch;
-import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;

@@ -12,7 +12,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.protocol.compaction.CompactionPlanner;
 import dev.convoy.protocol.compaction.CompactionStep;
-import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.replication.HistoryDemand;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.copy.ShardService;

@@ -4,7 +4,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DiskPosition;
-import dev.convoy.protocol.replication.BootRecord;
+import dev.convoy.protocol.replication.boot.BootRecord;
 import dev.convoy.storage.BirthMarker;
 import dev.convoy.storage.DurableFiles;
 import dev.convoy.storage.FullDisk;

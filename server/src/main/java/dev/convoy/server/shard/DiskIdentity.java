@@ -4,7 +4,7 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.model.proto.RegisterNode;
-import dev.convoy.protocol.replication.BootRecord;
+import dev.convoy.protocol.replication.boot.BootRecord;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.storage.RecordFile;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.convoy.server.shard;
 
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
-import dev.convoy.protocol.replication.SavedLog;
+import dev.convoy.protocol.replication.log.SavedLog;
 import java.io.BufferedOutputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;

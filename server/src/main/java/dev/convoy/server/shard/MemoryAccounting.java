@@ -1,7 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.replication.StalledVoters;
+import dev.convoy.protocol.replication.log.StalledVoters;
 import dev.convoy.server.runtime.HeapBudgets;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -5,7 +5,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.MetadataRollbacks;
+import dev.convoy.protocol.controller.leadership.MetadataRollbacks;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;

@@ -15,7 +15,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.FieldTypeConflicts;
+import dev.convoy.protocol.controller.catalog.FieldTypeConflicts;
 import dev.convoy.protocol.write.AcknowledgementQueue;
 import dev.convoy.protocol.write.RetryDetector;
 import dev.convoy.protocol.write.ShardWrite;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.replication.LogReplay;
-import dev.convoy.protocol.replication.LostLog;
-import dev.convoy.protocol.replication.RecoveredCopy;
-import dev.convoy.protocol.replication.SavedLog;
+import dev.convoy.protocol.replication.log.LostLog;
+import dev.convoy.protocol.replication.log.RecoveredCopy;
+import dev.convoy.protocol.replication.log.SavedLog;
 import dev.convoy.server.copy.Corruption;
 import java.io.IOException;
 import java.time.Duration;

@@ -14,7 +14,7 @@ import dev.convoy.protocol.snapshot.RepositoryRules;
 import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;
-import dev.convoy.server.metadata.MetadataCodec;
+import dev.convoy.server.metadata.client.MetadataCodec;
 import dev.convoy.server.store.CommitRepository;
 import dev.convoy.server.store.DamagedObjectException;
 import java.io.IOException;

@@ -12,7 +12,7 @@ import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.protocol.snapshot.RepositoryRules;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.Futures;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.store.CommitStore;

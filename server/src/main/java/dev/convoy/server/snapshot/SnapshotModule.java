@@ -5,7 +5,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.ShardService;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.store.CommitStore;

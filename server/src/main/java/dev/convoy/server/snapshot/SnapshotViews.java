@@ -10,7 +10,7 @@ import dev.convoy.model.proto.RepositoryOperation;
 import dev.convoy.model.proto.SnapshotEntry;
 import dev.convoy.model.proto.SnapshotPolicy;
 import dev.convoy.model.proto.SnapshotRepository;
-import dev.convoy.protocol.controller.ClusterSettings;
+import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.snapshot.Schedule;

@@ -11,7 +11,7 @@ import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.server.copy.ShardService;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.store.CommitRepository;
 import dev.convoy.server.store.CommitStore;

@@ -6,7 +6,7 @@ import dev.convoy.model.proto.MetadataHistory;
 import dev.convoy.model.proto.RecordOrphanedIndices;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
-import dev.convoy.protocol.controller.MetadataRollbacks;
+import dev.convoy.protocol.controller.leadership.MetadataRollbacks;
 import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;
 import java.io.IOException;

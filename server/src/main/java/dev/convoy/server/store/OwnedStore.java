@@ -4,7 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.StoreClaim;
-import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.protocol.store.StoreOwnership;

@@ -6,7 +6,7 @@ import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.StoreCommand;
-import dev.convoy.protocol.controller.BootPositions;
+import dev.convoy.protocol.controller.leadership.BootPositions;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;

@@ -10,7 +10,7 @@ import dev.convoy.protocol.store.MaintenancePlanner;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.protocol.store.UploadPlan;
 import dev.convoy.server.copy.ShardService;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -8,7 +8,7 @@ import dev.convoy.server.config.DiskWatermarks;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
 import dev.convoy.server.copy.ShardService;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;

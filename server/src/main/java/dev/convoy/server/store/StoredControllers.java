@@ -4,7 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.ControllerAddresses;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.storage.object.ObjectStore;
 import dev.convoy.storage.object.S3ObjectStore;

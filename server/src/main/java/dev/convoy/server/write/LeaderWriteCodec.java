@@ -25,11 +25,11 @@ import java.util.List;
 import java.util.Set;
 
 /** The payloads of {@code LEADER_WRITE}. */
-final class LeaderWriteCodec {
+public final class LeaderWriteCodec {
   private LeaderWriteCodec() {}
 
   /** Every item must have passed the access check under {@code options}. */
-  static byte[] encodeRequest(
+  public static byte[] encodeRequest(
       ClusterState state, ForwardedWrite.Request forwarded, WriteOptions options) {
     LeaderWriteRequest.Builder request =
         LeaderWriteRequest.newBuilder()
@@ -71,11 +71,11 @@ final class LeaderWriteCodec {
     return request.build().toByteArray();
   }
 
-  static LeaderWriteRequest parseRequest(byte[] payload) {
+  public static LeaderWriteRequest parseRequest(byte[] payload) {
     return parseMessage(LeaderWriteRequest.parser(), payload);
   }
 
-  static ForwardedWrite.Request decodeRequest(LeaderWriteRequest request) {
+  public static ForwardedWrite.Request decodeRequest(LeaderWriteRequest request) {
     List<BulkItem> items = new ArrayList<>(request.getItemsCount());
     for (LeaderWriteRequest.Item item : request.getItemsList()) {
       var write =
@@ -96,14 +96,14 @@ final class LeaderWriteCodec {
     return new ForwardedWrite.Request(request.getLeaderUuid(), request.getEpoch(), items);
   }
 
-  static WriteOptions decodeOptions(LeaderWriteRequest request) {
+  public static WriteOptions decodeOptions(LeaderWriteRequest request) {
     return new WriteOptions(
         Duration.ofMillis(request.getTimeoutMillis()),
         request.getRefresh(),
         Set.copyOf(request.getPermittedNamesList())::contains);
   }
 
-  static byte[] encodeResponse(List<BulkItem> items, CheckpointToken token) {
+  public static byte[] encodeResponse(List<BulkItem> items, CheckpointToken token) {
     LeaderWriteResponse.Builder response =
         LeaderWriteResponse.newBuilder().setCheckpoint(token.toString());
     for (BulkItem item : items) {
@@ -135,7 +135,7 @@ final class LeaderWriteCodec {
   }
 
   /** Leaves {@code sentItems} unchanged, because their client may already have an answer. */
-  static ForwardedWrite.Answered decodeResponse(byte[] payload, List<BulkItem> sentItems) {
+  public static ForwardedWrite.Answered decodeResponse(byte[] payload, List<BulkItem> sentItems) {
     List<BulkItem> items = BulkItem.copyWithoutResults(sentItems);
     LeaderWriteResponse response = parseMessage(LeaderWriteResponse.parser(), payload);
     for (int i = 0; i < items.size(); i++) {

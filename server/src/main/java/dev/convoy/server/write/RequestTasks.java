@@ -7,8 +7,8 @@ import java.util.concurrent.RejectedExecutionException;
 /**
  * Runs one request's tasks one at a time until {@code completion}, which a task's exception fails.
  */
-record RequestTasks(Executor executor, CompletableFuture<?> completion) {
-  void submitTask(Runnable task) {
+public record RequestTasks(Executor executor, CompletableFuture<?> completion) {
+  public void submitTask(Runnable task) {
     try {
       executor.execute(() -> runSerialized(task));
     } catch (RejectedExecutionException shutdown) {
@@ -16,7 +16,7 @@ record RequestTasks(Executor executor, CompletableFuture<?> completion) {
     }
   }
 
-  synchronized void runSerialized(Runnable task) {
+  public synchronized void runSerialized(Runnable task) {
     try {
       if (!completion.isDone()) {
         task.run();

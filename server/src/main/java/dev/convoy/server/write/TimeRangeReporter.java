@@ -14,11 +14,11 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordTimeRanges;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.TimeRangeSet;
-import dev.convoy.protocol.controller.Generations;
+import dev.convoy.protocol.controller.catalog.Generations;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.protocol.write.WriteAdmission;
 import dev.convoy.server.copy.ShardService;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
 import java.io.Closeable;
 import java.io.IOException;
@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * Finishes the rolled-over generations whose primaries are on this node: waits until a shard's end
  * has committed, and reports its time ranges. A finished generation costs nothing here.
  */
-final class TimeRangeReporter implements Closeable {
+public final class TimeRangeReporter implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TimeRangeReporter.class);
 
   /** Writes that were routed before a rollover arrive within this time, and then widen no range. */
@@ -64,7 +64,7 @@ final class TimeRangeReporter implements Closeable {
   /** A shard without a majority holds its barrier, and must not collect another with each pass. */
   private final Map<ShardId, CompletableFuture<ShardService.LocalCopy>> barriers = new HashMap<>();
 
-  TimeRangeReporter(
+  public TimeRangeReporter(
       String nodeName, MetadataService metadata, ShardService shards, NodeExecutors executors) {
     this.nodeName = nodeName;
     this.metadata = metadata;
@@ -74,7 +74,7 @@ final class TimeRangeReporter implements Closeable {
   }
 
   /** Returns the number of rolled-over generations that this cluster has yet to finish. */
-  int getUnfinishedCount() {
+  public int getUnfinishedCount() {
     return unfinishedUuids.size();
   }
 

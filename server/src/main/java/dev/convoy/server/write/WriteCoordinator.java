@@ -12,7 +12,7 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.CoordinatorState;
@@ -20,8 +20,8 @@ import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.protocol.write.WriteHost;
 import dev.convoy.server.http.RestErrors;
-import dev.convoy.server.metadata.CatalogBarrier;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.CatalogBarrier;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -57,7 +57,7 @@ public final class WriteCoordinator implements Closeable {
   private static final int MAX_INLINE_ITEMS = 2000;
 
   /** A larger request runs in several steps, which bounds log records and messages. */
-  final long maxStepBytes;
+  public final long maxStepBytes;
 
   private final MetadataService metadata;
   private final PrimarySender sender;
@@ -101,11 +101,11 @@ public final class WriteCoordinator implements Closeable {
     timer.shutdownNow();
   }
 
-  ClusterState getState() {
+  public ClusterState getState() {
     return metadata.getState();
   }
 
-  void registerMetrics(MonitorRegistry monitor) {
+  public void registerMetrics(MonitorRegistry monitor) {
     monitor.addCounter("convoy.bulk.requests", requestCount::sum);
     monitor.addCounter("convoy.bulk.primary.requests", primaryRequestCount::sum);
   }
@@ -115,7 +115,7 @@ public final class WriteCoordinator implements Closeable {
    *
    * @param wasLeader whether this cluster led when the request arrived
    */
-  CompletableFuture<CheckpointToken> write(
+  public CompletableFuture<CheckpointToken> write(
       List<BulkItem> items, WriteOptions options, Executor executor, boolean wasLeader) {
     Map<String, Boolean> missingTargets =
         BulkWrite.findMissingTargets(metadata.getState(), items, options);
@@ -133,7 +133,7 @@ public final class WriteCoordinator implements Closeable {
   }
 
   /** Returns where the work of a request runs. A small one stays on its connection's thread. */
-  Executor selectExecutor(int itemCount, Executor ioThread) {
+  public Executor selectExecutor(int itemCount, Executor ioThread) {
     return itemCount <= MAX_INLINE_ITEMS ? ioThread : workers;
   }
 

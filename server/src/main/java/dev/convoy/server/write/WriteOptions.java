@@ -48,7 +48,7 @@ public record WriteOptions(
     this(timeout, refresh, permittedNames, () -> {}, null);
   }
 
-  static WriteOptions fromRequest(RestRequest request) {
+  public static WriteOptions fromRequest(RestRequest request) {
     for (String name : NEUTRAL_QUERY_PARAMETERS) {
       String value = request.findParameter(name);
       if (value != null) {
@@ -64,7 +64,7 @@ public record WriteOptions(
   }
 
   /** Returns whether the response reports {@code forced_refresh}. */
-  static boolean isRefreshForced(RestRequest request) {
+  public static boolean isRefreshForced(RestRequest request) {
     return !"wait_for".equals(request.findParameter("refresh"))
         && request.getBoolean("refresh", false);
   }
@@ -77,7 +77,7 @@ public record WriteOptions(
   }
 
   /** Accepts an Elasticsearch option only with a value that asks for what Convoy does anyway. */
-  static void checkNeutral(String name, String value) {
+  public static void checkNeutral(String name, String value) {
     boolean neutral =
         switch (name) {
           case "_type" -> value.equals("_doc");

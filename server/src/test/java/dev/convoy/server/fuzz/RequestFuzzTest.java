@@ -54,7 +54,7 @@ final class RequestFuzzTest {
   @Test
   void bulksFailCleanly() throws ReflectiveOperationException {
     Method parser =
-        Class.forName("dev.convoy.server.write.BulkParser")
+        Class.forName("dev.convoy.server.api.write.BulkParser")
             .getDeclaredMethod("parse", byte[].class, String.class, int.class);
     parser.setAccessible(true);
     String bulk =

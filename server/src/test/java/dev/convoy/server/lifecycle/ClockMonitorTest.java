@@ -7,7 +7,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClockTimes;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.server.config.ConfigParser;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.transport.Transport;
 import java.lang.reflect.Proxy;

@@ -13,7 +13,7 @@ import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.RegisterNode;
-import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
+import dev.convoy.protocol.controller.raft.VoteGuard.LogEntryId;
 import dev.convoy.storage.RecordFile;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;

@@ -12,6 +12,8 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.metadata.client.Async;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.storage.BirthMarker;
 import dev.convoy.transport.Action;

@@ -10,7 +10,7 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.leadership.Completeness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package dev.convoy.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.convoy.protocol.replication.BootRecord;
+import dev.convoy.protocol.replication.boot.BootRecord;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;

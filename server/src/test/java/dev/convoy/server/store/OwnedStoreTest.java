@@ -9,7 +9,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.StoreClaim;
 import dev.convoy.protocol.store.StoreOwnership;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

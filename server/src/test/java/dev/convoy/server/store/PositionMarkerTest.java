@@ -8,7 +8,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.server.runtime.TestRuntime;
 import java.io.IOException;
 import java.util.List;

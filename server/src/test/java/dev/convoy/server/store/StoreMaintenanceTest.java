@@ -13,7 +13,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.server.copy.ShardService;
-import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.TestRuntime;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.engine.block.BlockFile;
+import dev.convoy.index.engine.segment.encoding.SegmentInput;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import java.io.IOException;

@@ -2,6 +2,9 @@ package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.engine.segment.encoding.PackedArray;
+import dev.convoy.index.engine.segment.encoding.SegmentOutput;
+import dev.convoy.index.engine.segment.encoding.TermDictionary;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Objects;

@@ -12,6 +12,7 @@ import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RankBitmap;
 import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.engine.column.ValueIndex;
+import dev.convoy.index.engine.segment.encoding.DecimalScale;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.format.UnsupportedFormatException;
 import java.util.function.IntToLongFunction;

@@ -6,6 +6,7 @@ import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RankBitmap;
+import dev.convoy.index.engine.segment.encoding.DecimalScale;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -9,6 +9,7 @@ import dev.convoy.index.engine.block.Decoded;
 import dev.convoy.index.engine.block.IntegerLists;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.engine.segment.encoding.TermFilter;
 import dev.convoy.index.rows.IntegerColumn;
 import dev.convoy.model.ByteReader;
 import java.util.Arrays;

@@ -9,6 +9,7 @@ import dev.convoy.index.engine.block.BlockList;
 import dev.convoy.index.engine.block.IntegerLists;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.segment.encoding.TermFilter;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;

@@ -2,6 +2,9 @@ package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.engine.segment.encoding.PackedArray;
+import dev.convoy.index.engine.segment.encoding.SegmentInput;
+import dev.convoy.index.engine.segment.encoding.TermDictionary;
 import dev.convoy.model.ByteReader;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.BytesRef;

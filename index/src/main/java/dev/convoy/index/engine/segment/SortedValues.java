@@ -4,6 +4,7 @@ import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RadixSort;
 import dev.convoy.index.engine.column.ValueIndex;
 import dev.convoy.index.engine.column.ValuePredicate;
+import dev.convoy.index.engine.segment.encoding.ArrayWriter;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.segment.encoding.TermDictionary;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;

@@ -1,0 +1,298 @@
+package dev.convoy.index.engine.segment.encoding;
+
+import static dev.convoy.index.engine.segment.encoding.SegmentOutput.FOOTER_BYTES;
+import static dev.convoy.index.engine.segment.encoding.SegmentOutput.PAGE_BYTES;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.CorruptDataException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.apache.lucene.util.BitUtil;
+
+/**
+ * Reads a file that {@link SegmentOutput} wrote. It maps the file, holds no file descriptor, and
+ * opens it by reading only its trailer. Thread-safe. Any read can throw {@link
+ * CorruptDataException}.
+ *
+ * <p>The kernel may fill a mapped page from the disk again at any time, so every byte that leaves
+ * this class comes from a copy on the heap whose checksum was verified. The file has a checksum per
+ * page, which is too large to copy for one integer. The verification of a page therefore also
+ * yields the checksums of its blocks, and a read then copies and verifies one block. {@link
+ * VerifiedCache} keeps both.
+ *
+ * <p>A bad sector or a truncated file raises SIGBUS in a mapped read. The JVM turns that into an
+ * {@link InternalError}, which it can deliver after the read has returned.
+ */
+public final class SegmentInput implements Closeable {
+  private static final int BLOCK_SHIFT = 10;
+  static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
+  static final int BLOCKS_PER_PAGE = PAGE_BYTES / BLOCK_BYTES;
+
+  private static final int LAST_LONG_OFFSET = BLOCK_BYTES - Long.BYTES;
+  private static final int TYPICAL_TRAILER_BYTES = 32 << 10;
+  private static final byte[] NO_BLOCK = new byte[0];
+  private static final AtomicLong NEXT_ID = new AtomicLong();
+
+  /** The sum of this and the index of a block or page is a key that no other instance uses. */
+  private final long firstKey = NEXT_ID.incrementAndGet() << (Integer.SIZE - BLOCK_SHIFT);
+
+  private final Path path;
+  private final Arena arena;
+  private final ByteBuffer mapping;
+  private final int bodyLength;
+  private final int[] pageChecksums;
+
+  /** Makes nearby reads faster than {@link #getLong}. Not thread-safe. */
+  final class Cursor {
+    private byte[] block = NO_BLOCK;
+    private int blockIndex = -1;
+
+    long getLong(int offset) {
+      return readLong(seekBlock(offset), offset);
+    }
+
+    byte getByte(int offset) {
+      return seekBlock(offset)[offset & (BLOCK_BYTES - 1)];
+    }
+
+    private byte[] seekBlock(int offset) {
+      if (offset >>> BLOCK_SHIFT != blockIndex) {
+        block = getBlock(offset >>> BLOCK_SHIFT);
+        blockIndex = offset >>> BLOCK_SHIFT;
+      }
+      return block;
+    }
+  }
+
+  public SegmentInput(Path path) throws IOException {
+    this(path, /* isShared= */ true);
+  }
+
+  /**
+   * Unless {@code isShared}, one thread uses it, and closing takes no handshake with the others.
+   */
+  @SuppressWarnings("MustBeClosedChecker")
+  public // close() closes the arena.
+  SegmentInput(Path path, boolean isShared) throws IOException {
+    this.path = path;
+    arena = isShared ? Arena.ofShared() : Arena.ofConfined();
+    try (FileChannel channel = FileChannel.open(path)) {
+      long size = channel.size();
+      checkFormat(size >= FOOTER_BYTES && size <= Integer.MAX_VALUE, "invalid length " + size);
+      MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
+      // A page fault would read the device's whole readahead window, which can be megabytes.
+      memory.asSlice(Math.max(0, size - TYPICAL_TRAILER_BYTES)).load();
+      mapping = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+      bodyLength = locateTrailer();
+      ByteBuffer trailer = ByteBuffer.wrap(readTrailer()).order(ByteOrder.LITTLE_ENDIAN);
+      int footerOffset = trailer.limit() - FOOTER_BYTES;
+      SegmentOutput.READABLE_VERSIONS.checkVersion(trailer.getInt(footerOffset + Integer.BYTES));
+      pageChecksums = new int[Math.ceilDiv(bodyLength, PAGE_BYTES)];
+      trailer.position(footerOffset - pageChecksums.length * Integer.BYTES);
+      trailer.asIntBuffer().get(pageChecksums);
+    } catch (IOException | RuntimeException failure) {
+      arena.close();
+      throw failure;
+    } catch (InternalError fault) {
+      arena.close();
+      throw createReadFailure(path, fault);
+    }
+  }
+
+  public int getSizeBytes() {
+    return mapping.limit();
+  }
+
+  public ByteReader readMetadata() {
+    byte[] trailer = readTrailer();
+    return new ByteReader(
+        trailer, 0, trailer.length - FOOTER_BYTES - pageChecksums.length * Integer.BYTES);
+  }
+
+  /** Returns the little-endian integer at {@code offset}. Bytes after the body count as 0. */
+  public long getLong(int offset) {
+    return readLong(getBlock(offset >>> BLOCK_SHIFT), offset);
+  }
+
+  Cursor openCursor() {
+    return new Cursor();
+  }
+
+  public byte[] copyRange(int from, int to) {
+    checkFormat(from >= 0 && from <= to && to <= bodyLength, "a range is outside the file");
+    byte[] bytes = new byte[to - from];
+    for (int offset = from; offset < to; ) {
+      int start = offset & (BLOCK_BYTES - 1);
+      int length = Math.min(BLOCK_BYTES - start, to - offset);
+      if (length == BLOCK_BYTES) {
+        // A long range would flush the cache.
+        readBlock(offset >>> BLOCK_SHIFT, bytes, offset - from);
+      } else {
+        System.arraycopy(getBlock(offset >>> BLOCK_SHIFT), start, bytes, offset - from, length);
+      }
+      offset += length;
+    }
+    return bytes;
+  }
+
+  /** Verifies the pages of a range whose block checksums are not cached. */
+  public void preloadChecksums(int from, int to) {
+    for (int page = from / PAGE_BYTES; page < Math.ceilDiv(to, PAGE_BYTES); page++) {
+      var _ = getBlockChecksums(page);
+    }
+  }
+
+  /** Reads the whole file without the caches, and passes its verified parts on in order. */
+  public void readAllBytes(Consumer<byte[]> consumer) {
+    for (int page = 0; page < pageChecksums.length; page++) {
+      int start = page * PAGE_BYTES;
+      byte[] bytes = new byte[Math.min(PAGE_BYTES, bodyLength - start)];
+      copyUnverified(start, bytes, 0, bytes.length);
+      checkPage(page, computeChecksum(bytes, 0, bytes.length) == pageChecksums[page]);
+      consumer.accept(bytes);
+    }
+    consumer.accept(readTrailer());
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  public static CorruptDataException createReadFailure(Path path, InternalError fault) {
+    return new CorruptDataException(
+        "segment file " + path + " is unreadable: " + fault.getMessage());
+  }
+
+  /** Returns the length of the body. A damaged length must not cause a large allocation. */
+  private int locateTrailer() {
+    int footerOffset = mapping.limit() - FOOTER_BYTES;
+    int length = mapping.getInt(footerOffset);
+    checkFormat(
+        mapping.getInt(footerOffset + 2 * Integer.BYTES) == SegmentOutput.MAGIC
+            && length >= 0
+            && length <= footerOffset,
+        "invalid footer");
+    int end = mapping.limit() - Integer.BYTES;
+    checkFormat(
+        mapping.getInt(end) == scanBlocks(length, end, _ -> {}),
+        "checksum mismatch in the trailer");
+    return length;
+  }
+
+  private byte[] readTrailer() {
+    byte[] trailer = new byte[mapping.limit() - bodyLength];
+    copyUnverified(bodyLength, trailer, 0, trailer.length);
+    int end = trailer.length - Integer.BYTES;
+    checkFormat(
+        computeChecksum(trailer, 0, end) == (int) BitUtil.VH_LE_INT.get(trailer, end),
+        "checksum mismatch in the trailer");
+    return trailer;
+  }
+
+  /** {@code block} must contain {@code offset}. */
+  private long readLong(byte[] block, int offset) {
+    int start = offset & (BLOCK_BYTES - 1);
+    return start <= LAST_LONG_OFFSET
+        ? (long) BitUtil.VH_LE_LONG.get(block, start)
+        : readSplitLong(block, offset);
+  }
+
+  private long readSplitLong(byte[] block, int offset) {
+    int length = BLOCK_BYTES - (offset & (BLOCK_BYTES - 1));
+    long low = (long) BitUtil.VH_LE_LONG.get(block, LAST_LONG_OFFSET);
+    long high = offset + length < bodyLength ? getLong(offset + length) : 0;
+    return low >>> (Long.SIZE - length * Byte.SIZE) | high << (length * Byte.SIZE);
+  }
+
+  /** The last block is padded with zeros. */
+  private byte[] getBlock(int index) {
+    byte[] block = VerifiedCache.BLOCKS.findValue(firstKey + index);
+    return block != null ? block : loadBlock(index);
+  }
+
+  private byte[] loadBlock(int index) {
+    checkFormat(index < Math.ceilDiv(bodyLength, BLOCK_BYTES), "an offset is outside the file");
+    byte[] block = new byte[BLOCK_BYTES];
+    readBlock(index, block, 0);
+    VerifiedCache.BLOCKS.putValue(firstKey + index, block);
+    return block;
+  }
+
+  private void readBlock(int index, byte[] target, int targetOffset) {
+    int page = index / BLOCKS_PER_PAGE;
+    int expected =
+        (int)
+            BitUtil.VH_LE_INT.get(getBlockChecksums(page), index % BLOCKS_PER_PAGE * Integer.BYTES);
+    int length = Math.min(BLOCK_BYTES, bodyLength - index * BLOCK_BYTES);
+    copyUnverified(index * BLOCK_BYTES, target, targetOffset, length);
+    checkPage(page, computeChecksum(target, targetOffset, length) == expected);
+  }
+
+  private byte[] getBlockChecksums(int page) {
+    byte[] cached = VerifiedCache.BLOCK_CHECKSUMS.findValue(firstKey + page);
+    if (cached != null) {
+      return cached;
+    }
+    ByteBuffer checksums =
+        ByteBuffer.allocate(BLOCKS_PER_PAGE * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    int start = page * PAGE_BYTES;
+    int actual =
+        scanBlocks(
+            start,
+            start + Math.min(PAGE_BYTES, bodyLength - start),
+            block -> checksums.putInt(SegmentOutput.computeChecksum(block)));
+    checkPage(page, actual == pageChecksums[page]);
+    VerifiedCache.BLOCK_CHECKSUMS.putValue(firstKey + page, checksums.array());
+    return checksums.array();
+  }
+
+  /** Returns the checksum of a range. {@code consumer} gets the copies that it was computed of. */
+  private int scanBlocks(int from, int to, Consumer<ByteBuffer> consumer) {
+    var checksum = new CRC32C();
+    ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+    for (int offset = from; offset < to; offset += block.limit()) {
+      block.clear().limit(Math.min(BLOCK_BYTES, to - offset));
+      copyUnverified(offset, block.array(), 0, block.limit());
+      checksum.update(block.array(), 0, block.limit());
+      consumer.accept(block);
+    }
+    return (int) checksum.getValue();
+  }
+
+  /** A checksum of the mapping itself would crash the JVM on SIGBUS. */
+  private void copyUnverified(int offset, byte[] target, int targetOffset, int length) {
+    try {
+      mapping.get(offset, target, targetOffset, length);
+    } catch (InternalError fault) {
+      throw createReadFailure(path, fault);
+    }
+  }
+
+  private static int computeChecksum(byte[] bytes, int offset, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  private void checkPage(int page, boolean hasExpectedChecksum) {
+    if (!hasExpectedChecksum) {
+      checkFormat(false, "checksum mismatch in page " + page);
+    }
+  }
+
+  private void checkFormat(boolean condition, String message) {
+    if (!condition) {
+      throw new CorruptDataException("segment file " + path + ": " + message);
+    }
+  }
+}

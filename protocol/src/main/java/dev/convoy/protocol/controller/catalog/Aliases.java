@@ -1,0 +1,244 @@
+package dev.convoy.protocol.controller.catalog;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.UpdateAliases;
+import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.merge.CatalogChanges;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
+import dev.convoy.protocol.controller.merge.ChangeKeys;
+import dev.convoy.protocol.controller.merge.PendingDeletions;
+import dev.convoy.protocol.controller.settings.JsonFields;
+import dev.convoy.protocol.controller.settings.Names;
+import dev.convoy.protocol.controller.state.Lists;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** Names for reading several streams or indices. Followers mirror them like templates. */
+public final class Aliases {
+  private static final System.Logger LOGGER = System.getLogger(Aliases.class.getName());
+
+  private Aliases() {}
+
+  /** Returns the names that {@code alias} stands for. A follower may lack some of them. */
+  public static List<String> listTargets(Resource alias) {
+    return List.of(Json.MAPPER.readValue(alias.getJson(), String[].class));
+  }
+
+  /**
+   * Returns whether this cluster has what {@code alias} means by its member {@code target}. A
+   * mirrored alias means the leader's stream or index, and never a local one of that name.
+   */
+  public static boolean hasTarget(ClusterState state, Resource alias, String target) {
+    IndexInfo index = Names.findNewestIndex(state, target);
+    return index != null && (!alias.getFollowed() || (index.hasFollow() && !index.getFromJoiner()));
+  }
+
+  /**
+   * Call it at a follower's promotion, before its indices change their roles. It keeps local
+   * streams and indices out of mirrored aliases. The adoption of the real target restores the
+   * member.
+   */
+  public static void removeLocalTargets(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    Map<String, Long> marks = state.cluster().getCatalog().getSeenVersionsMap();
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      for (String target : listTargets(alias)) {
+        IndexInfo index = Names.findNewestIndex(state, target);
+        // An unfollowed index is the one that the alias meant.
+        if (index != null
+            && !hasTarget(state, alias, target)
+            && (index.getFromJoiner()
+                || PendingDeletions.getFirstOrigin(index).getVersion() == 0
+                || !CatalogMarks.coversTarget(marks, index))) {
+          forceTarget(transaction, alias.getName(), target, false);
+          transaction.removeChanges(List.of(ChangeKeys.forAlias(alias.getName(), target)));
+        }
+      }
+    }
+  }
+
+  /** Returns the names in the {@code aliases} object of a template or a new index. */
+  public static List<String> parseNames(JsonNode aliases) {
+    if (!aliases.isObject() && !aliases.isMissingNode() && !aliases.isNull()) {
+      throw ConvoyException.illegalArgument("[aliases] must be an object");
+    }
+    for (String name : aliases.propertyNames()) {
+      Names.checkResourceName(name);
+      JsonFields.getObject(aliases, name);
+    }
+    return List.copyOf(aliases.propertyNames());
+  }
+
+  public static void update(Transaction transaction, UpdateAliases request) {
+    for (UpdateAliases.Change change : request.getChangesList()) {
+      // A change without effect here still overrides an earlier one in another cluster.
+      transaction.recordChange(ChangeKeys.forAlias(change.getAlias(), change.getTarget()));
+      if (change.getRemove()) {
+        changeTarget(transaction, change.getAlias(), change.getTarget(), false);
+      } else {
+        addTarget(transaction, change.getAlias(), change.getTarget());
+      }
+    }
+  }
+
+  /** Returns the aliases that the templates give an index or a stream called {@code name}. */
+  static List<String> listTemplateAliases(ClusterState state, String name) {
+    IndexTemplate template = IndexTemplate.findMatching(state, name);
+    return template == null
+        ? List.of()
+        : template.composeContent(state).aliases().stream()
+            .map(alias -> alias.replace("{index}", name))
+            .toList();
+  }
+
+  /** Enters a new index or stream into its template's aliases and {@code requestedAliases}. */
+  static void addNewTarget(Transaction transaction, String name, List<String> requestedAliases) {
+    Lists.computeUnion(listTemplateAliases(transaction.getState(), name), requestedAliases)
+        .forEach(alias -> addTarget(transaction, alias, name));
+  }
+
+  /**
+   * Enters an index or stream that a merge needs into the aliases of a new one called {@code
+   * originalName}. A merge must not fail, so an alias that cannot be created is skipped. So is one
+   * for which the catalog already records a change of this target.
+   */
+  public static void addAdoptedTarget(Transaction transaction, String name, String originalName) {
+    tryJoinAliases(
+        name,
+        () -> {
+          for (String alias : listTemplateAliases(transaction.getState(), originalName)) {
+            if (!transaction.getState().changes().containsKey(ChangeKeys.forAlias(alias, name))) {
+              tryJoinAliases(
+                  name,
+                  () ->
+                      transaction.runAtomically(
+                          transaction.getNowMillis(), _ -> addTarget(transaction, alias, name)));
+            }
+          }
+        });
+  }
+
+  private static void tryJoinAliases(String name, Runnable change) {
+    try {
+      change.run();
+    } catch (ConvoyException refusal) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "[{0}] cannot join an alias of its template: {1}",
+          name,
+          refusal.getReason());
+    }
+  }
+
+  public static void addTarget(Transaction transaction, String alias, String target) {
+    ClusterState state = transaction.getState();
+    ConflictStreamName.checkUnreserved(alias);
+    if (Names.isUsed(state, alias)) {
+      throw new ConvoyException(
+          ErrorCode.INVALID_ALIAS_NAME,
+          "an index or data stream exists with the same name as the alias [" + alias + "]");
+    }
+    if (!Names.isUsed(state, target)) {
+      throw ConvoyException.indexNotFound(target);
+    }
+    // A local alias would hide, or be replaced by, the leader's alias of that name.
+    Following.checkNameIsLocal(state, alias);
+    changeTarget(transaction, alias, target, true);
+  }
+
+  /** Keeps a later index with the name of a deleted one out of its aliases. */
+  public static void removeDeletedTarget(Transaction transaction, String target) {
+    for (Resource alias : transaction.getState().listResources(Resource.Kind.ALIAS)) {
+      if (!alias.getFollowed() && listTargets(alias).contains(target)) {
+        forceTarget(transaction, alias.getName(), target, false);
+      }
+    }
+  }
+
+  /**
+   * Repeats the alias changes of {@code target} in {@code before} that follow {@code tombstone}.
+   */
+  public static void restoreLaterChanges(
+      Transaction transaction, ClusterState before, String target, IndexOrigin tombstone) {
+    for (String key : CatalogChanges.listKeys(before, ChangeKeys.forAlias("", target))) {
+      CatalogChange change = CatalogChanges.getChange(before, key);
+      if (CatalogMarks.ORIGIN_ORDER.compare(change.getOrigin(), tombstone) > 0) {
+        String alias = ChangeKeys.parse(key).item();
+        forceTarget(
+            transaction,
+            alias,
+            target,
+            CatalogChanges.listAliasTargets(before, alias).contains(target));
+        transaction.putChange(change);
+      }
+    }
+  }
+
+  /**
+   * Keeps merges and templates from adding the new index {@code name} to an alias of {@code
+   * target}.
+   */
+  public static void excludeFromAliases(Transaction transaction, String name, String target) {
+    for (Resource alias : transaction.getState().listResources(Resource.Kind.ALIAS)) {
+      if (listTargets(alias).contains(target)) {
+        CatalogChanges.recordOwnChange(
+            transaction,
+            CatalogChange.newBuilder().setKey(ChangeKeys.forAlias(alias.getName(), name)));
+      }
+    }
+  }
+
+  /** Changes a member for a merge or a deletion, which no limit may refuse. */
+  public static void forceTarget(
+      Transaction transaction, String alias, String target, boolean included) {
+    updateTargets(
+        transaction.getState(),
+        alias,
+        target,
+        included,
+        transaction::putResource,
+        transaction::removeResource);
+  }
+
+  private static void changeTarget(
+      Transaction transaction, String alias, String target, boolean included) {
+    updateTargets(
+        transaction.getState(),
+        alias,
+        target,
+        included,
+        updated -> Resources.put(transaction, updated),
+        key -> Resources.delete(transaction, key));
+  }
+
+  private static void updateTargets(
+      ClusterState state,
+      String alias,
+      String target,
+      boolean included,
+      Consumer<Resource> putAlias,
+      Consumer<Resource> deleteAlias) {
+    Set<String> targets = new TreeSet<>(CatalogChanges.listAliasTargets(state, alias));
+    if (!(included ? targets.add(target) : targets.remove(target))) {
+      return;
+    }
+    Resource.Builder updated = Resource.newBuilder().setKind(Resource.Kind.ALIAS).setName(alias);
+    if (targets.isEmpty()) {
+      deleteAlias.accept(updated.build());
+    } else {
+      putAlias.accept(updated.setJson(Json.MAPPER.writeValueAsString(targets)).build());
+    }
+  }
+}

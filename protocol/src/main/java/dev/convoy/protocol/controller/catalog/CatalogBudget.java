@@ -1,0 +1,61 @@
+package dev.convoy.protocol.controller.catalog;
+
+import dev.convoy.model.CatalogSize;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.Resource;
+
+/**
+ * Refuses commands that grow the catalog past its share of the heap. Resources may take half of
+ * {@code limitBytes}, so templates alone never stop writes that need a new index or field.
+ *
+ * <p>Rollovers, changes of a credential, changes from another cluster and the creation of the
+ * conflict stream are never refused, because availability, revocation and convergence depend on
+ * them.
+ */
+public record CatalogBudget(long limitBytes) {
+  public static final CatalogBudget UNLIMITED = new CatalogBudget(Long.MAX_VALUE);
+
+  /** Throws a 429 unless {@code command} may turn {@code before} into {@code after}. */
+  public void checkGrowth(Command command, ClusterState before, ClusterState after) {
+    if (isRefusable(command, before)) {
+      CatalogSize oldSize = before.catalogSize();
+      CatalogSize newSize = after.catalogSize();
+      checkLimit(
+          "catalog_documents", oldSize.resourceBytes(), newSize.resourceBytes(), limitBytes / 2);
+      checkLimit("catalog", oldSize.getTotalBytes(), newSize.getTotalBytes(), limitBytes);
+    }
+  }
+
+  /** Returns whether {@code command} is refusable, and has left {@code after} above the limit. */
+  public boolean isExceeded(Command command, ClusterState after) {
+    return after.catalogSize().getTotalBytes() > limitBytes && isRefusable(command, after);
+  }
+
+  private static boolean isRefusable(Command command, ClusterState state) {
+    return switch (command.getKindCase()) {
+      case CREATE_INDEX, CREATE_STREAM, UPDATE_INDEX_SETTINGS, UPDATE_ALIASES -> true;
+      case PUT_MAPPING -> !command.getPutMapping().getForMerge();
+      case AUTO_CREATE -> !command.getAutoCreate().equals(ConflictStreamName.NAME);
+      case PUT_RESOURCE -> isRefusable(command.getPutResource(), state);
+      default -> false;
+    };
+  }
+
+  private static boolean isRefusable(Resource resource, ClusterState state) {
+    return resource.getKind() == Resource.Kind.CREDENTIAL
+        ? state.findResource(Resource.Kind.CREDENTIAL, resource.getName()) == null
+        : !resource.equals(ConflictStreamName.DEFAULT_TEMPLATE);
+  }
+
+  private static void checkLimit(String name, long oldBytes, long newBytes, long maxBytes) {
+    if (newBytes > Math.max(oldBytes, maxBytes)) {
+      throw new ConvoyException(
+          ErrorCode.CATALOG_FULL,
+          "the [%s] budget holds %d of %d bytes and this request needs %d more; delete unused indices or templates, or give the nodes more heap"
+              .formatted(name, oldBytes, maxBytes, newBytes - oldBytes));
+    }
+  }
+}

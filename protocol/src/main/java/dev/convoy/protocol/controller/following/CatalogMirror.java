@@ -1,0 +1,399 @@
+package dev.convoy.protocol.controller.following;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.CatalogInfo;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.catalog.Indices;
+import dev.convoy.protocol.controller.catalog.LocalSettings;
+import dev.convoy.protocol.controller.catalog.Streams;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.lifecycle.IndexAges;
+import dev.convoy.protocol.controller.lifecycle.RetentionGuard;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
+import dev.convoy.protocol.controller.merge.ChangeKeys;
+import dev.convoy.protocol.controller.merge.ExpiredGenerations;
+import dev.convoy.protocol.controller.merge.IndexMerges;
+import dev.convoy.protocol.controller.merge.PendingDeletions;
+import dev.convoy.protocol.controller.merge.RetainedDeletions;
+import dev.convoy.protocol.controller.placement.DiskShares;
+import dev.convoy.protocol.controller.settings.Names;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one {@link CatalogExport} of the leader on a follower. Indices and the streams that list
+ * them change in one transaction, so a stream always has the leader's order and its write index.
+ */
+public final class CatalogMirror {
+  private final Transaction transaction;
+  private final MetadataDelta update;
+  private final ClusterInfo leader;
+  private final Predicate<String> isSelected;
+  private final Map<Long, IndexInfo> updatedIndices = new LinkedHashMap<>();
+  private final Map<String, StreamInfo> updatedStreams = new HashMap<>();
+  private final Set<ShardId> updatedShards = new HashSet<>();
+  private final Set<String> streamsToPrune = new LinkedHashSet<>();
+
+  private CatalogMirror(Transaction transaction, MetadataDelta update) {
+    this.transaction = transaction;
+    this.update = update;
+    this.leader = update.getCluster();
+    this.isSelected =
+        Leadership.hasGroup(transaction.getCluster())
+            ? _ -> true
+            : AutoFollowPattern.createMatcher(transaction.getState());
+    update.getIndicesList().forEach(index -> updatedIndices.put(index.getUuid(), index));
+    update.getStreamsList().forEach(stream -> updatedStreams.put(stream.getName(), stream));
+    update.getShardsList().forEach(shard -> updatedShards.add(ShardId.fromKey(shard.getKey())));
+  }
+
+  /**
+   * Returns the leader's state version that {@code cluster} mirrors, or 0 if it needs a snapshot.
+   */
+  public static long getAppliedVersion(ClusterInfo cluster) {
+    CatalogInfo catalog = cluster.getCatalog();
+    return catalog.getAppliedEpoch() == cluster.getEpoch() ? catalog.getAppliedVersion() : 0;
+  }
+
+  /** Applies an update that the current leader exported in this cluster's epoch. */
+  public static void apply(Transaction transaction, MetadataDelta update) {
+    if (update.hasCluster()) {
+      new CatalogMirror(transaction, update).applyUpdate();
+    }
+  }
+
+  /**
+   * Also stores the leader's {@code versionTag}. A partial catalog that reaches {@link
+   * FeatureLevel#SAFETY_RULES} stores another tag, so that its next poll gets the snapshot from
+   * which {@link FollowedNames} starts.
+   */
+  public static void applyWithTag(Transaction transaction, MetadataDelta update, long versionTag) {
+    boolean recordedNames = FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster());
+    apply(transaction, update);
+    boolean needsSnapshot =
+        !recordedNames
+            && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
+            && update.getBaseVersion() != 0
+            && transaction.getCluster().getCatalog().getPartial();
+    transaction.updateCluster(
+        cluster ->
+            cluster
+                .getCatalogBuilder()
+                .setAppliedVersionTag(needsSnapshot ? ~versionTag : versionTag));
+  }
+
+  private void applyUpdate() {
+    boolean isSnapshot = update.getBaseVersion() == 0;
+    transaction.updateCluster(
+        cluster ->
+            cluster.setFeatureLevel(Math.max(cluster.getFeatureLevel(), leader.getFeatureLevel())));
+    mirrorResources(isSnapshot);
+    transaction.removeChanges(
+        isSnapshot ? transaction.getState().changes().keySet() : update.getRemovedChangesList());
+    update.getChangesList().forEach(transaction::putChange);
+    for (IndexInfo index : listDeletedIndices(isSnapshot)) {
+      transaction.removeIndex(index);
+      IndexMerges.removeFromTarget(transaction, index);
+      streamsToPrune.add(index.getStream());
+    }
+    updatedIndices.values().forEach(this::updateExistingIndex);
+    streamsToPrune.forEach(name -> Streams.pruneIndices(transaction, name));
+    if (isSnapshot) {
+      resolveRetainedDeletions();
+    }
+    updatedIndices.values().stream()
+        .filter(index -> index.getStream().isEmpty() && isNew(index.getUuid()))
+        .sorted(Comparator.comparing(index -> !ClusterState.isVisible(index)))
+        .forEach(this::addPlainIndex);
+    DiskShares.runWithExpectedIndices(
+        transaction,
+        updatedIndices.values().stream()
+            .filter(index -> isNew(index.getUuid()) && isSelected.test(index.getStream()))
+            .toList(),
+        () -> update.getStreamsList().forEach(this::mirrorStream));
+    update.getShardsList().forEach(this::mirrorPrimary);
+    // An origin without its value would later make this cluster ignore that value in a merge.
+    transaction.removeChanges(
+        update.getChangesList().stream()
+            .map(CatalogChange::getKey)
+            .filter(this::isSettingOfSkippedIndex)
+            .toList());
+    List<IndexInfo> skippedIndices =
+        updatedIndices.values().stream()
+            .filter(index -> findFollowedIndex(index.getUuid()) == null)
+            .toList();
+    boolean skippedIndex = !skippedIndices.isEmpty();
+    FollowedNames.recordSkipped(transaction, leader.getCatalog(), skippedIndices, isSnapshot);
+    List<IndexOrigin> forgottenOrigins = listForgottenOrigins();
+    transaction.updateCluster(
+        cluster -> {
+          cluster.getFailoverBuilder().clearFormerLeaders();
+          CatalogInfo.Builder catalog = cluster.getCatalogBuilder();
+          catalog
+              .setSkipsIndices(
+                  skippedIndex
+                      || Following.skipsIndices(leader.getCatalog())
+                      || (Following.skipsIndices(catalog) && !isSnapshot))
+              .setHasLimitedScope(leader.getCatalog().getHasLimitedScope())
+              .setAppliedEpoch(leader.getEpoch())
+              .setAppliedVersion(update.getVersion())
+              .setPartial(
+                  skippedIndex
+                      || leader.getCatalog().getPartial()
+                      || (catalog.getPartial() && !isSnapshot))
+              .setLatestBranch(leader.getCatalog().getLatestBranch())
+              .clearMergedPartialMarks()
+              .clearSeenVersions()
+              .putAllSeenVersions(leader.getCatalog().getSeenVersionsMap());
+          forgottenOrigins.forEach(
+              origin ->
+                  CatalogMarks.raiseMark(
+                      catalog, CatalogMarks.formatKey(origin), origin.getVersion()));
+        });
+    Completeness.copyFromLeader(transaction, leader);
+    AbandonedTails.removeIndices(transaction);
+  }
+
+  /**
+   * Removes each of the {@link RetainedDeletions} unless the leader lists its index. A stream of
+   * that name may have been renamed only after the first attempt to update the index.
+   */
+  private void resolveRetainedDeletions() {
+    transaction.getState().listDeletedIndices().stream()
+        .flatMap(index -> Stream.ofNullable(updatedIndices.get(index.getUuid())))
+        .forEach(this::updateExistingIndex);
+    RetainedDeletions.releaseAll(transaction);
+  }
+
+  private boolean isSettingOfSkippedIndex(String changeKey) {
+    ChangeKeys.Parts key = ChangeKeys.parse(changeKey);
+    return key.type() == ChangeKeys.Type.SETTING && findFollowedIndex(key.getIndexUuid()) == null;
+  }
+
+  private void mirrorResources(boolean isSnapshot) {
+    ClusterState state = transaction.getState();
+    for (Resource key :
+        isSnapshot ? state.resources().values() : update.getRemovedResourcesList()) {
+      Resource existing = state.findResource(key.getKind(), key.getName());
+      if (existing != null && existing.getFollowed()) {
+        transaction.removeResource(existing);
+      }
+    }
+    for (Resource resource : update.getResourcesList()) {
+      transaction.putResource(resource.toBuilder().setFollowed(true).build());
+    }
+    if (Stream.concat(update.getResourcesList().stream(), update.getRemovedResourcesList().stream())
+        .anyMatch(RetentionGuard::affectsRetention)) {
+      new RetentionGuard(transaction, state)
+          .preserveRetention(index -> !index.hasFollow(), template -> !template.getFollowed());
+    }
+  }
+
+  private List<IndexInfo> listDeletedIndices(boolean isSnapshot) {
+    List<IndexInfo> deleted = new ArrayList<>();
+    for (long uuid :
+        isSnapshot ? transaction.getState().indices().keySet() : update.getRemovedIndicesList()) {
+      IndexInfo index = findFollowedIndex(uuid);
+      IndexInfo remote = updatedIndices.get(uuid);
+      if (index != null
+          && (remote == null
+              ? wasKnownToLeader(index)
+              : RetainedDeletions.isOtherCopy(index, remote))) {
+        deleted.add(index);
+      }
+    }
+    return deleted;
+  }
+
+  /**
+   * An index that the leader never had may hold the only copy of acknowledged writes. One that it
+   * listed in this epoch was deleted.
+   */
+  private boolean wasKnownToLeader(IndexInfo index) {
+    return (index.getFollow().getListedEpoch() == leader.getEpoch() && !isForgotten(index))
+        || PendingDeletions.findTombstone(transaction.getState(), index).isPresent()
+        || ExpiredGenerations.wasKnown(updatedStreams.get(index.getStream()), index)
+        || (CatalogMarks.covers(leader.getCatalog().getSeenVersionsMap(), index.getOrigin())
+            && !leader.getCatalog().getPartial());
+  }
+
+  /**
+   * Returns whether the leader created {@code index} and was restored to before that. From {@link
+   * FeatureLevel#BRANCHES} on, it would have refused the poll.
+   */
+  private boolean isForgotten(IndexInfo index) {
+    IndexOrigin origin = index.getOrigin();
+    return index.hasFollow()
+        && origin.getIncarnation() == 0
+        && origin.getEpoch() == leader.getEpoch()
+        && !CatalogMarks.covers(leader.getCatalog().getSeenVersionsMap(), origin);
+  }
+
+  /** Their marks stay, so that the leader requests this catalog once polls carry marks. */
+  private List<IndexOrigin> listForgottenOrigins() {
+    ClusterState state = transaction.getState();
+    Map<String, Long> marks = state.cluster().getCatalog().getSeenVersionsMap();
+    return CatalogMarks.coversReader(leader.getCatalog(), state.cluster().getName(), marks)
+        ? List.of()
+        : state.indices().values().stream()
+            .filter(this::isForgotten)
+            .map(IndexInfo::getOrigin)
+            .filter(origin -> CatalogMarks.covers(marks, origin))
+            .toList();
+  }
+
+  private void updateExistingIndex(IndexInfo remote) {
+    IndexInfo local = findFollowedIndex(remote.getUuid());
+    if (local != null
+        && (!ClusterState.isDeleted(local) || canFollowStream(remote.getStream()))
+        && (!ClusterState.isVisible(remote)
+            || (ClusterState.isVisible(local) && local.getName().equals(remote.getName()))
+            || releaseName(remote.getName()))) {
+      Indices.replace(transaction, local, toFollowedIndex(remote, local));
+      if (local.getMergedInto() != remote.getMergedInto()) {
+        IndexMerges.removeFromTarget(transaction, local);
+      }
+      if (!local.getStream().equals(remote.getStream())) {
+        streamsToPrune.add(local.getStream());
+      }
+    }
+  }
+
+  /** Returns whether a retained generation would get its stream {@code name} back. */
+  private boolean canFollowStream(String name) {
+    ClusterState state = transaction.getState();
+    StreamInfo stream = state.streams().get(name);
+    IndexInfo holder =
+        stream == null
+            ? state.indicesByName().get(name)
+            : state.indices().get(stream.getIndexUuidsList().getLast());
+    return name.isEmpty()
+        || ((holder == null || holder.hasFollow()) && (stream != null || isSelected.test(name)));
+  }
+
+  /**
+   * A hidden index and its target are followed only together. If a followed index has become
+   * hidden, its target takes its place whatever the patterns say.
+   */
+  private void addPlainIndex(IndexInfo index) {
+    boolean replacesFollowedIndex =
+        index.getMergedUuidsList().stream().anyMatch(uuid -> findFollowedIndex(uuid) != null);
+    if (ClusterState.isVisible(index)
+        ? (replacesFollowedIndex || isSelected.test(index.getName()))
+            && releaseName(index.getName())
+        : findFollowedIndex(index.getMergedInto()) != null) {
+      Following.addRemoteIndex(
+          transaction, toFollowedIndex(index, IndexInfo.getDefaultInstance()), null);
+    }
+  }
+
+  private void mirrorStream(StreamInfo remote) {
+    StreamInfo local = transaction.getState().streams().get(remote.getName());
+    boolean isComplete =
+        remote.getIndexUuidsList().stream()
+            .allMatch(uuid -> findFollowedIndex(uuid) != null || isNew(uuid));
+    if (!isComplete
+        || (remote.getAppendedOnly() && local == null)
+        || !(local == null
+            ? isSelected.test(remote.getName()) && releaseName(remote.getName())
+            : transaction.getWriteIndex(local).hasFollow())) {
+      return;
+    }
+    // A paused stream stays paused across the leader's rollovers.
+    IndexInfo predecessor =
+        local == null ? IndexInfo.getDefaultInstance() : transaction.getWriteIndex(local);
+    IndexInfo previous = local == null ? null : transaction.getWriteIndex(local);
+    for (long uuid : remote.getIndexUuidsList()) {
+      if (isNew(uuid)) {
+        IndexInfo index = toFollowedIndex(requireNonNull(updatedIndices.get(uuid)), predecessor);
+        releaseName(index.getName());
+        Following.addRemoteIndex(transaction, index, previous);
+      }
+      previous = transaction.getIndex(uuid);
+    }
+    // These are the omitted older generations, and any indices that the leader never had.
+    Set<Long> retained = new LinkedHashSet<>(local == null ? List.of() : local.getIndexUuidsList());
+    remote.getIndexUuidsList().forEach(retained::remove);
+    transaction.putStream(
+        remote.toBuilder()
+            .clearIndexUuids()
+            .clearAppendedOnly()
+            .addAllIndexUuids(retained)
+            .addAllIndexUuids(remote.getIndexUuidsList())
+            .build());
+  }
+
+  private void mirrorPrimary(ShardPlacement remote) {
+    if (findFollowedIndex(remote.getKey().getIndexUuid()) != null) {
+      ShardPlacement.Builder shard =
+          transaction.getShard(ShardId.fromKey(remote.getKey())).toBuilder();
+      if (remote.hasUpstream()) {
+        shard.setUpstream(remote.getUpstream()).setImportedEpoch(leader.getEpoch());
+      } else if (shard.hasUpstream() && remote.getTailSourcesCount() > 0) {
+        shard.setUpstream(remote.getTailSources(0));
+      } else {
+        shard.clearUpstream();
+      }
+      transaction.putShard(shard);
+    }
+  }
+
+  /** Renames a retained index that holds {@code name}. Returns false if the name stays in use. */
+  private boolean releaseName(String name) {
+    IndexInfo holder = transaction.getState().indicesByName().get(name);
+    if (holder != null && holder.hasFollow()) {
+      transaction.putIndex(
+          holder.toBuilder().setName(Names.formatRecoveredName(name, holder.getOrigin())).build());
+    }
+    return !Names.isUsed(transaction.getState(), name);
+  }
+
+  /** Returns whether the index is absent here and the update describes it completely. */
+  private boolean isNew(long uuid) {
+    IndexInfo index = updatedIndices.get(uuid);
+    return index != null
+        && !transaction.getState().indices().containsKey(uuid)
+        && IntStream.range(0, index.getShardCount())
+            .allMatch(shard -> updatedShards.contains(new ShardId(uuid, shard)));
+  }
+
+  private @Nullable IndexInfo findFollowedIndex(long uuid) {
+    IndexInfo index = transaction.getState().indices().get(uuid);
+    return index != null && index.hasFollow() ? index : null;
+  }
+
+  /** The pause and the overrides come from {@code predecessor}, the local index or generation. */
+  private IndexInfo toFollowedIndex(IndexInfo remote, IndexInfo predecessor) {
+    IndexInfo.Builder index = IndexAges.convertTimes(transaction, leader, remote).toBuilder();
+    index
+        .getFollowBuilder()
+        .setRemoteCluster(leader.getName())
+        .setListedEpoch(leader.getEpoch())
+        .setPaused(predecessor.getFollow().getPaused());
+    return LocalSettings.inherit(index, predecessor).build();
+  }
+}

@@ -1,0 +1,165 @@
+package dev.convoy.protocol.controller.leadership;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.BootInfo;
+import dev.convoy.model.proto.BootStamp;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.catalog.Revocations;
+import dev.convoy.protocol.controller.merge.TailSources;
+import dev.convoy.protocol.controller.state.Lists;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A cluster's boots. After one, the cluster may have forgotten writes, votes and grants, because
+ * its disks can be a backup or empty. It therefore waits until its earlier grants have expired, and
+ * as the leader it needs new {@link MemberReports}.
+ */
+public final class Boots {
+
+  /** A member that has missed more boots than this cannot tell whether they follow its last one. */
+  private static final int MAX_REMEMBERED_IDS = 4;
+
+  private Boots() {}
+
+  /**
+   * Records a boot.
+   *
+   * @param first whether the cluster was empty. Nobody else can have granted in its new lineage.
+   */
+  public static void beginBoot(Transaction transaction, boolean first) {
+    ClusterInfo before = transaction.getCluster();
+    List<Long> ids = new ArrayList<>(before.getBoot().getIdsList());
+    ids.add(transaction.getRandom().nextLong());
+    BootPositions.recordBootEnd(transaction);
+    if (!before.getBoot().getKeepsIncarnations()) {
+      transaction.updateCluster(cluster -> cluster.getBootBuilder().clearIncarnations());
+    }
+    transaction.updateCluster(
+        cluster ->
+            cluster
+                .getBootBuilder()
+                .setCount(before.getBoot().getCount() + 1)
+                .clearIds()
+                .addAllIds(ids.subList(Math.max(0, ids.size() - MAX_REMEMBERED_IDS), ids.size()))
+                .setWait(BootInfo.Wait.ALL_LEASES)
+                .setFirst(first)
+                .setWaivedLineage(first ? before.getCatalog().getLineage() : ""));
+    MetadataRollbacks.beginBranch(transaction, ids.getLast());
+    if (first) {
+      return;
+    }
+    // A follower in a group has no index of its own, so it writes nothing.
+    if (Leadership.isLeader(before) || !Leadership.hasGroup(before)) {
+      Incarnations.beginAbove(transaction, 0);
+    }
+    Completeness.markCatalogUnverified(transaction);
+    MemberReports.restartAll(transaction);
+  }
+
+  /**
+   * Returns a stamp that cluster {@code clusterUuid} cannot remember, to tell it of its restore.
+   */
+  public static BootStamp createRestoreEvidence(String clusterUuid) {
+    return BootStamp.newBuilder().setClusterUuid(clusterUuid).setCount(Long.MAX_VALUE).build();
+  }
+
+  /**
+   * Call it after {@link #beginBoot} if a majority of the controllers runs on file copies. Nothing
+   * shows whether the originals ran on after they were copied.
+   */
+  public static void markCopied(Transaction transaction) {
+    markRestored(transaction);
+    transaction.updateCluster(
+        cluster -> cluster.getBootBuilder().setLastCopiedSessionId(cluster.getLastSessionId()));
+  }
+
+  /** Takes a boot that a member, the object store or an operator knows as evidence of a restore. */
+  public static void checkBoot(Transaction transaction, BootStamp stamp) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (isForgotten(cluster.getUuid(), cluster.getBoot(), stamp)) {
+      markRestored(transaction);
+    } else if (stamp.hasLeaderRecord()) {
+      LeaderRecords.applyRecord(transaction, stamp);
+    } else if (stamp.hasStoredPosition()) {
+      BootPositions.checkPosition(transaction, stamp.getStoredPosition());
+    }
+  }
+
+  /**
+   * Gives a cluster that has lost part of its past a new UUID, so that it neither proves nor
+   * resumes its earlier epochs. A leader resigns, and can lead again only through a promotion.
+   */
+  public static void markRestored(Transaction transaction) {
+    ClusterInfo before = transaction.getCluster();
+    String uuid = ShardId.formatUuid(transaction.getRandom().nextLong());
+    transaction.updateCluster(
+        cluster -> cluster.setUuid(uuid).getBootBuilder().setOriginalUuid(getOriginalUuid(before)));
+    BootPositions.cancelChecks(transaction);
+    Revocations.setMayLackRevocation(transaction, true);
+    if (Leadership.isLeader(before) && !FeatureLevel.BRANCHES.isActive(before)) {
+      // This level has neither packed epochs nor their proofs.
+      Leadership.resign(transaction, before.getEpoch() + 1);
+      for (IndexInfo index : transaction.getState().indices().values()) {
+        List<String> holders =
+            Lists.computeUnion(index.getIncompleteClustersList(), List.of(before.getUuid()));
+        transaction.putIndex(TailSources.setIncomplete(index.toBuilder(), holders).build());
+      }
+    } else if (Leadership.isLeader(before)) {
+      Leadership.resign(transaction, EpochProofs.getLowestEpochAbove(before.getEpoch()));
+      Completeness.markIncomplete(transaction);
+    }
+  }
+
+  /** Returns the UUID that the cluster's own disks carry. A restore does not change it. */
+  public static String getOriginalUuid(ClusterInfo cluster) {
+    String original = cluster.getBoot().getOriginalUuid();
+    return original.isEmpty() ? cluster.getUuid() : original;
+  }
+
+  /** Returns 0 if the cluster has not booted since it reached {@link FeatureLevel#BRANCHES}. */
+  public static long getId(BootInfo boot) {
+    return boot.getIdsCount() == 0 ? 0 : boot.getIdsList().getLast();
+  }
+
+  public static BootStamp createStamp(String clusterUuid, BootInfo boot) {
+    return BootStamp.newBuilder()
+        .setClusterUuid(clusterUuid)
+        .setCount(boot.getCount())
+        .setId(getId(boot))
+        .build();
+  }
+
+  /** Returns whether {@code cluster} must not yet vote, report or acknowledge. */
+  public static boolean isWaiting(ClusterInfo cluster) {
+    return isWaiting(cluster, Leadership.hasGroup(cluster));
+  }
+
+  /**
+   * Returns whether a grant from before the boot may still be in force.
+   *
+   * @param inGroup whether write leases count, and not only the shorter read leases
+   */
+  public static boolean isWaiting(ClusterInfo cluster, boolean inGroup) {
+    BootInfo boot = cluster.getBoot();
+    return (boot.getWait() == BootInfo.Wait.ALL_LEASES
+            || (inGroup && boot.getWait() == BootInfo.Wait.WRITE_LEASES))
+        && (Leadership.isJoining(cluster)
+            || !boot.getWaivedLineage().equals(cluster.getCatalog().getLineage()));
+  }
+
+  /**
+   * Returns whether {@code stamp} names a boot of {@code clusterUuid} that {@code boot} does not
+   * follow.
+   */
+  public static boolean isForgotten(String clusterUuid, BootInfo boot, BootStamp stamp) {
+    long age = boot.getCount() - stamp.getCount();
+    return stamp.getClusterUuid().equals(clusterUuid)
+        && (age < 0
+            || (age < boot.getIdsCount()
+                && boot.getIds(boot.getIdsCount() - 1 - (int) age) != stamp.getId()));
+  }
+}

@@ -1,0 +1,206 @@
+package dev.convoy.protocol.controller.lifecycle;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.catalog.IndexTemplate;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.merge.CatalogChanges;
+import dev.convoy.protocol.controller.merge.ChangeKeys;
+import dev.convoy.protocol.controller.settings.IndexSettings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The lifecycle policies of one cluster state, and the rules for which indices may use them. */
+public final class LifecyclePolicies {
+  private final ClusterState state;
+  private final Map<String, LifecyclePolicy> parsedPolicies = new HashMap<>();
+  private final Map<String, Predicate<String>> confirmedPoliciesByTarget = new HashMap<>();
+
+  public LifecyclePolicies(ClusterState state) {
+    this.state = state;
+  }
+
+  /** Returns the name of the policy in {@code settings}, or an empty string. */
+  public static String getPolicyName(Map<String, String> settings) {
+    return settings.getOrDefault(IndexSettings.LIFECYCLE_NAME, "");
+  }
+
+  /** Returns why the policy that {@code index} names has no effect on it, or null. */
+  public @Nullable String findProblem(IndexInfo index) {
+    String name = getPolicyName(index.getSettingsMap());
+    if (RetentionHolds.isHeld(name)) {
+      return ("index [%s] is held and does not expire, because merged catalogs differ in its"
+              + " retention. Check lifecycle policy [%s] and put it again, or set [%s]")
+          .formatted(
+              index.getName(), RetentionHolds.removeHold(name), IndexSettings.LIFECYCLE_NAME);
+    }
+    if (!name.isEmpty() && state.findResource(Resource.Kind.LIFECYCLE_POLICY, name) == null) {
+      return "lifecycle policy [%s] of index [%s] does not exist".formatted(name, index.getName());
+    }
+    String problem = getPolicy(name).problem();
+    if (problem != null) {
+      return "lifecycle policy [%s] of index [%s] is invalid and deletes nothing: %s"
+          .formatted(name, index.getName(), problem);
+    }
+    return index.getStream().isEmpty() ? findConflict(name, false, "index", index.getName()) : null;
+  }
+
+  /** Returns the number of policies whose delete phase is paused, for some or all indices. */
+  public long countPausedPolicies() {
+    if (!Completeness.mayLackCatalogChange(state.cluster())) {
+      return 0;
+    }
+    Set<String> pausedNames =
+        state.indicesByName().values().stream()
+            .filter(this::awaitsTemplate)
+            .map(index -> getPolicyName(index.getSettingsMap()))
+            .collect(Collectors.toSet());
+    return state.listResources(Resource.Kind.LIFECYCLE_POLICY).stream()
+        .map(Resource::getName)
+        .filter(
+            name ->
+                pausedNames.contains(name) || isUnverified(Resource.Kind.LIFECYCLE_POLICY, name))
+        .filter(name -> getPolicy(name).hasDelete())
+        .count();
+  }
+
+  /** Returns whether another cluster may hold a change that would keep {@code index} longer. */
+  boolean isPaused(IndexInfo index) {
+    return isUnverified(Resource.Kind.LIFECYCLE_POLICY, getPolicyName(index.getSettingsMap()))
+        || awaitsTemplate(index);
+  }
+
+  /**
+   * Returns whether {@code index} may have its policy from a replaced template. A user confirms the
+   * policy by naming it for the index, or by putting a template that names it.
+   */
+  private boolean awaitsTemplate(IndexInfo index) {
+    if (!index.getTemplateUnverified()
+        || !Completeness.mayLackCatalogChange(state.cluster())
+        || RetentionGuard.hasUsersPolicy(state, index)) {
+      return false;
+    }
+    return confirmedPoliciesByTarget
+        .computeIfAbsent(ClusterState.getAccessName(index), this::createConfirmationTest)
+        .negate()
+        .test(getPolicyName(index.getSettingsMap()));
+  }
+
+  /** Selects the policy names that the template of {@code target} leaves in no doubt. */
+  private Predicate<String> createConfirmationTest(String target) {
+    IndexTemplate template = IndexTemplate.findMatching(state, target);
+    if (template == null) {
+      return _ -> true;
+    }
+    boolean isConfirmed =
+        !isUnverified(Resource.Kind.INDEX_TEMPLATE, template.name())
+            && template.componentNames().stream()
+                .noneMatch(name -> isUnverified(Resource.Kind.COMPONENT_TEMPLATE, name));
+    String policyName = template.findPolicyName(state);
+    return name -> isConfirmed && name.equals(policyName);
+  }
+
+  /** Returns whether another cluster may hold a newer version of the resource. */
+  private boolean isUnverified(Resource.Kind kind, String name) {
+    Resource resource = state.findResource(kind, name);
+    return resource != null
+        && Completeness.mayLackCatalogChange(state.cluster())
+        && Completeness.mayLackCatalogChangeAfter(
+            state.cluster(),
+            CatalogChanges.getOrigin(state, ChangeKeys.forResource(resource)).getIncarnation());
+  }
+
+  /** Returns {@link LifecyclePolicy#NONE} if {@code index} names no policy or a missing one. */
+  public LifecyclePolicy getPolicy(IndexInfo index) {
+    return getPolicy(getPolicyName(index.getSettingsMap()));
+  }
+
+  /** A held index still rolls over. */
+  public LifecyclePolicy getPolicy(String name) {
+    if (RetentionHolds.isHeld(name)) {
+      return getPolicy(RetentionHolds.removeHold(name)).withoutDelete();
+    }
+    return parsedPolicies.computeIfAbsent(
+        name,
+        _ -> {
+          Resource resource = state.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+          return resource == null
+              ? LifecyclePolicy.NONE
+              : LifecyclePolicy.parse(resource.getJson());
+        });
+  }
+
+  /** Fails if the policy of {@code index} cannot work. Any policy works after a rollover. */
+  public void checkIndex(IndexInfo index) {
+    if (!RunningTime.isRolledOver(index)) {
+      checkTarget(index.getSettingsMap(), !index.getStream().isEmpty(), "index", index.getName());
+    }
+  }
+
+  /** Fails if the policy of {@code template} cannot work on what the template creates. */
+  public void checkTemplate(IndexTemplate template) {
+    checkTarget(
+        template.composeContent(state).settings(),
+        template.createsStream(),
+        "index template",
+        template.name());
+  }
+
+  /** Fails if policy {@code name} cannot work on an index or a template that names it. */
+  public void checkUsers(String name) {
+    listIndices(name).forEach(this::checkIndex);
+    IndexTemplate.listAll(state).stream()
+        .filter(template -> name.equals(template.findPolicyName(state)))
+        .forEach(this::checkTemplate);
+  }
+
+  public void checkUnused(String name) {
+    List<String> examples = listIndices(name).map(IndexInfo::getName).limit(3).toList();
+    if (!examples.isEmpty()) {
+      throw ConvoyException.illegalArgument(
+          "cannot delete lifecycle policy [%s] while indices use it, such as %s"
+              .formatted(name, examples));
+    }
+  }
+
+  Stream<IndexInfo> listIndices(String policyName) {
+    return state.indicesByName().values().stream()
+        .filter(
+            index ->
+                RetentionHolds.removeHold(getPolicyName(index.getSettingsMap()))
+                    .equals(policyName));
+  }
+
+  private void checkTarget(
+      Map<String, String> settings, boolean isStream, String targetKind, String targetName) {
+    String conflict = findConflict(getPolicyName(settings), isStream, targetKind, targetName);
+    if (conflict != null) {
+      throw ConvoyException.illegalArgument(conflict);
+    }
+  }
+
+  private @Nullable String findConflict(
+      String policyName, boolean isStream, String targetKind, String targetName) {
+    LifecyclePolicy policy = getPolicy(policyName);
+    String reason;
+    if (!isStream && policy.hasRollover()) {
+      reason = "its [rollover] action requires a data stream";
+    } else if (isStream && policy.hasDelete() && !policy.hasRollover()) {
+      reason =
+          "a data stream's write index is never deleted, so [delete] requires a [rollover] action";
+    } else {
+      return null;
+    }
+    return "lifecycle policy [%s] cannot manage %s [%s]: %s"
+        .formatted(policyName, targetKind, targetName, reason);
+  }
+}

@@ -1,0 +1,223 @@
+package dev.convoy.protocol.controller.merge;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogInfo;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.VersionVector;
+import dev.convoy.protocol.controller.following.CatalogExport;
+import dev.convoy.protocol.controller.leadership.Incarnations;
+import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Merges a member's {@link CatalogExport} into the leader's catalog: first its changes, then the
+ * indices that never arrived here, and last its marks. The member becomes a tail source of every
+ * shard that it has.
+ */
+public final class CatalogAdoption {
+  private CatalogAdoption() {}
+
+  /** Returns whether the leader {@code cluster} needs {@link #applyChanges} for {@code member}. */
+  public static boolean awaitsChanges(ClusterInfo cluster, String member) {
+    return Members.getMember(cluster, member).getChangesUnmerged();
+  }
+
+  /** Applies the result of {@link CatalogExport#exportChanges}. */
+  public static void applyChanges(Transaction transaction, MetadataDelta update) {
+    releaseListedIndices(transaction, update);
+    mergeChanges(transaction, ClusterState.EMPTY.apply(update));
+    MemberReports.onChangesMerged(transaction, update.getCluster());
+  }
+
+  /**
+   * Applies an update that a member exported in this cluster's epoch.
+   *
+   * @return false if the adoption awaits a pending deletion or a join, and needs a new snapshot
+   *     afterwards
+   */
+  public static boolean apply(Transaction transaction, MetadataDelta update) {
+    String member = update.getCluster().getName();
+    boolean isApplied = true;
+    if (update.getBaseVersion() == 0
+        && transaction.getCluster().getFailover().getUnadoptedClustersList().contains(member)) {
+      releaseListedIndices(transaction, update);
+      ClusterState reported =
+          RetainedDeletions.omitOtherCopies(
+              ClusterState.EMPTY.apply(update.toBuilder().clearShards().build()),
+              transaction.getState());
+      ClusterState source = reported.omitDeletedIndices();
+      if (UnfollowedCopies.awaitsJoin(transaction, source)) {
+        // With a tail address, the unfollowed copy would be recovered into the hidden index.
+        return false;
+      }
+      isApplied = mergeCatalog(transaction, source, reported);
+    } else if (lacksAwaitedIndex(transaction.getState(), member, update)) {
+      MemberReports.requestReport(transaction, member);
+    }
+    update.getShardsList().forEach(shard -> setTailAddress(transaction, member, shard));
+    return isApplied;
+  }
+
+  /**
+   * {@code reported} is {@code source} with the member's {@link RetainedDeletions}. Those are never
+   * adopted, but one that the leader still has gets its tail and the fields of that tail.
+   */
+  private static boolean mergeCatalog(
+      Transaction transaction, ClusterState source, ClusterState reported) {
+    // Earlier releases promoted a follower without this step.
+    IndexMerges.releaseOrphans(transaction);
+    UnfollowedCopies.releaseHiddenIndices(transaction, source);
+    mergeChanges(transaction, source);
+    var adoption = new IndexAdoption(transaction, source);
+    List<Long> retainedUuids =
+        transaction.getState().listDeletedIndices().stream().map(IndexInfo::getUuid).toList();
+    ClusterState shared =
+        reported.apply(MetadataDelta.newBuilder().addAllRemovedIndices(retainedUuids).build());
+    new IndexAdoption(transaction, shared).mergeSharedIndices();
+    adoption.deleteExpiredPredecessors();
+    boolean isDeferred = adoption.awaitsDeletion();
+    // Each retry would otherwise add a tail for which the pending deletion waits.
+    updateTailSources(transaction, reported, !isDeferred);
+    if (isDeferred) {
+      return false;
+    }
+    ClusterState before = transaction.getState();
+    transaction.runMerge(adoption::adoptIndices);
+    // The settings and aliases of the adopted indices were skipped the first time.
+    mergeChanges(transaction, source);
+    DisputedRetention.holdAdoptedIndices(transaction, before, source);
+    MergedRetention.protectAdoptedTemplates(transaction, before, source);
+    mergeMarks(transaction, source.cluster());
+    MemberReports.onCatalogMerged(transaction, source.cluster());
+    return true;
+  }
+
+  /**
+   * Removes the {@link RetainedDeletions} that the merge of {@code update} may adopt again. It
+   * ignores the others, whose tails another member may still need.
+   */
+  private static void releaseListedIndices(Transaction transaction, MetadataDelta update) {
+    for (IndexInfo remote : update.getIndicesList()) {
+      IndexInfo local = transaction.getState().indices().get(remote.getUuid());
+      if (local != null
+          && ClusterState.isDeleted(local)
+          && mayOutliveDeletion(update.getCluster(), remote, local)) {
+        transaction.removeIndex(local);
+      }
+    }
+  }
+
+  /** Returns false if {@code member} has merely not mirrored the deletion of {@code deleted}. */
+  private static boolean mayOutliveDeletion(
+      ClusterInfo member, IndexInfo remote, IndexInfo deleted) {
+    return !remote.getOrigin().equals(deleted.getOrigin())
+        || remote.hasPendingDeletion()
+        || UnfollowedCopies.hasUnknownCopy(remote, deleted)
+        || CatalogMarks.BRANCH_ORDER.compare(
+                member.getCatalog().getLatestBranch(), deleted.getRetainedDeletion().getOrigin())
+            > 0;
+  }
+
+  /** Returns whether the member has lost, since its report, an index whose tail is awaited. */
+  private static boolean lacksAwaitedIndex(
+      ClusterState state, String member, MetadataDelta update) {
+    Set<Long> uuids =
+        new HashSet<>(
+            update.getBaseVersion() == 0
+                ? state.indices().keySet()
+                : update.getRemovedIndicesList());
+    update.getIndicesList().forEach(index -> uuids.remove(index.getUuid()));
+    return uuids.stream()
+        .flatMap(
+            uuid ->
+                state
+                    .shards()
+                    .subMap(new ShardId(uuid, 0), new ShardId(uuid, Integer.MAX_VALUE))
+                    .values()
+                    .stream())
+        .anyMatch(shard -> TailSources.findSource(shard, member) >= 0);
+  }
+
+  private static void mergeChanges(Transaction transaction, ClusterState source) {
+    // This cluster's next change must order after every change that it merges.
+    Incarnations.observeIncarnation(transaction, source.cluster().getIncarnation());
+    transaction.runMerge(new ChangeMerger(transaction, source)::mergeChanges);
+  }
+
+  private static void mergeMarks(Transaction transaction, ClusterInfo source) {
+    Map<String, Long> marks = source.getCatalog().getSeenVersionsMap();
+    ClusterInfo current = transaction.getCluster();
+    // From such a member, the leader has adopted whatever it skipped as a follower.
+    boolean isWhole =
+        !source.getCatalog().getPartial() && CatalogMarks.coversEarlierEpochs(marks, current);
+    transaction.updateCluster(
+        cluster -> {
+          CatalogInfo.Builder catalog = cluster.getCatalogBuilder();
+          if (isWhole) {
+            catalog.clearPartial();
+          }
+          if (source.getCatalog().getPartial()) {
+            // Its marks cover indices that it skipped, and that a later member may still have.
+            catalog.putMergedPartialMarks(
+                source.getName(), VersionVector.newBuilder().putAllVersions(marks).build());
+            return;
+          }
+          marks.forEach((key, version) -> CatalogMarks.raiseMark(catalog, key, version));
+        });
+  }
+
+  private static void updateTailSources(
+      Transaction transaction, ClusterState source, boolean addsSources) {
+    String member = source.cluster().getName();
+    // Without proofs of epochs, only the indices' flags show that a rebuilt leader lost its tail.
+    boolean keepsIncomplete =
+        !FeatureLevel.BRANCHES.isActive(transaction.getCluster())
+            && source.cluster().getCatalog().getJoinedEpoch()
+                == transaction.getCluster().getEpoch();
+    for (ShardId shardId : transaction.getState().shards().keySet()) {
+      ShardPlacement shard = transaction.getShard(shardId);
+      int position = TailSources.findSource(shard, member);
+      IndexInfo index = transaction.getState().findIndex(shardId.indexUuid());
+      if (index != null && source.indices().containsKey(index.getUuid())) {
+        if (addsSources && !index.getStream().isEmpty() && !index.getMayHaveDuplicates()) {
+          transaction.putIndex(index.toBuilder().setMayHaveDuplicates(true).build());
+        }
+        if (position < 0 && addsSources) {
+          transaction.putShard(
+              shard.toBuilder().addAllTailSources(TailSources.create(List.of(member))));
+        }
+        if (source.findIndex(shardId.indexUuid()) == null) {
+          DeletionHolders.recordDeletedSource(transaction, shardId, member);
+        }
+      } else if (keepsIncomplete && position >= 0) {
+        transaction.putShard(
+            TailSources.scheduleDuplicateRemoval(transaction, shard).removeTailSources(position));
+      } else {
+        TailSources.remove(transaction, shard, member);
+      }
+    }
+  }
+
+  private static void setTailAddress(
+      Transaction transaction, String member, ShardPlacement remote) {
+    ShardPlacement shard = transaction.getState().shards().get(ShardId.fromKey(remote.getKey()));
+    int position = shard == null ? -1 : TailSources.findSource(shard, member);
+    if (shard != null && position >= 0 && remote.hasUpstream()) {
+      transaction.putShard(
+          shard.toBuilder()
+              .setTailSources(
+                  position,
+                  shard.getTailSources(position).toBuilder().mergeFrom(remote.getUpstream())));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.convoy.protocol.controller.merge;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the tombstone of a name in force if a later one spares some of its epochs. It moves to a
+ * key of its own epoch, so a name has at most one such record per epoch.
+ */
+final class ReplacedTombstones {
+  private ReplacedTombstones() {}
+
+  /** Stores {@code change}, which is later than the current change of its key. */
+  static void putChange(Transaction transaction, CatalogChange change) {
+    CatalogChange replaced = CatalogChanges.getChange(transaction.getState(), change.getKey());
+    if (replaced.hasOrigin() && replaced.getMinEpoch() < change.getMinEpoch()) {
+      retainTombstone(transaction, replaced);
+    }
+    transaction.putChange(change);
+  }
+
+  /** Stores {@code tombstone} under the key of its epoch. Ignores the tombstone of a UUID. */
+  static void retainTombstone(Transaction transaction, CatalogChange tombstone) {
+    ChangeKeys.Parts parts = ChangeKeys.parse(tombstone.getKey());
+    if (parts.isDeletionByUuid() || !FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+      return;
+    }
+    String key =
+        ChangeKeys.formatReplacedPrefix(parts.getDeletedName()) + tombstone.getOrigin().getEpoch();
+    CatalogChange.Builder retained = tombstone.toBuilder().setKey(key);
+    CatalogChange existing = transaction.getState().changes().get(key);
+    if (existing != null) {
+      // Both ranges end in one epoch, so their union is a range.
+      retained.setMinEpoch(Math.min(existing.getMinEpoch(), tombstone.getMinEpoch()));
+      if (CatalogMarks.ORIGIN_ORDER.compare(existing.getOrigin(), tombstone.getOrigin()) > 0) {
+        retained.setOrigin(existing.getOrigin());
+      }
+    }
+    transaction.putChange(retained.build());
+  }
+
+  /** Returns the keys of the latest and the replaced tombstones of {@code name}. */
+  static Stream<String> streamKeys(ClusterState state, String name) {
+    return Stream.concat(
+        Stream.of(ChangeKeys.forDeletion(name)),
+        CatalogChanges.listKeys(state, ChangeKeys.formatReplacedPrefix(name)).stream());
+  }
+}

@@ -1,0 +1,216 @@
+package dev.convoy.protocol.controller.merge;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.Capability;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.RetainedDeletion;
+import dev.convoy.protocol.controller.catalog.Aliases;
+import dev.convoy.protocol.controller.catalog.Indices;
+import dev.convoy.protocol.controller.catalog.Streams;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.lifecycle.UnreplicatedGenerations;
+import dev.convoy.protocol.controller.placement.ShardExpiry;
+import dev.convoy.protocol.controller.restore.DeletedIndices;
+import dev.convoy.protocol.controller.state.RunningClock;
+import dev.convoy.protocol.controller.state.Transaction;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps the copies of an index that the leader has deleted, for as long as a successor could void
+ * the deletion and would then need their tail. Such an index is {@link ClusterState#isDeleted
+ * deleted} for clients and followers. Its holder reports it to the next leader, and then mirrors
+ * that leader's entry or removes it.
+ *
+ * <p>The copies also stay until the store has their writes; see {@link DeletedIndices}.
+ *
+ * <p>A cluster calls {@link #releaseAll} before it merges a catalog, begins an epoch or changes its
+ * lineage, so none of those steps sees a deleted index.
+ */
+public final class RetainedDeletions {
+  /** On a full disk, the last upload of a deleted index gets this long. */
+  private static final long FULL_DISK_UPLOAD_MILLIS = 5_000;
+
+  private final Set<Long> retainedUuids = new TreeSet<>();
+
+  public RetainedDeletions(ClusterState state) {
+    state.listDeletedIndices().forEach(index -> retainedUuids.add(index.getUuid()));
+  }
+
+  /** Call it with every delta. */
+  public void trackChanges(MetadataDelta delta) {
+    delta.getIndicesList().stream()
+        .filter(ClusterState::isDeleted)
+        .forEach(index -> retainedUuids.add(index.getUuid()));
+  }
+
+  /** Removes the retained indices whose tails are no longer needed, or no longer affordable. */
+  public void releaseIfDue(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    retainedUuids.removeIf(
+        uuid ->
+            !ClusterState.isDeleted(
+                state.indices().getOrDefault(uuid, IndexInfo.getDefaultInstance())));
+    boolean isDiskFull = !retainedUuids.isEmpty() && hasFullDisk(state);
+    for (long uuid : retainedUuids) {
+      IndexInfo index = transaction.getIndex(uuid);
+      RetainedDeletion deletion = index.getRetainedDeletion();
+      if (DeletedSnapshot.awaitsUpload(state, uuid)
+          && (!isDiskFull
+              || transaction.getRunningMillis() - deletion.getRunningMillis()
+                  < FULL_DISK_UPLOAD_MILLIS)) {
+        continue;
+      }
+      if (deletion.getIsForUploadOnly()
+          || !mayBeVoided(transaction, index)
+          || hasTimedOut(transaction, index)
+          || isDiskFull) {
+        transaction.removeIndex(index);
+      }
+    }
+  }
+
+  /**
+   * Deletes {@code index} and the indices that are merged into it, by this cluster's own decision.
+   * It is visible, and no write index of an existing stream.
+   *
+   * @param isExpiry whether retention decided it
+   */
+  public static void deleteIndex(Transaction transaction, IndexInfo index, boolean isExpiry) {
+    if (!isExpiry) {
+      UnfollowedCopies.checkDeletable(transaction, index);
+    }
+    boolean mayHoldTail = isRetainable(transaction, index, isExpiry);
+    if (!mayHoldTail
+        && !DeletedSnapshot.lacksFinalCommit(transaction.getState(), index.getUuid())) {
+      Indices.remove(transaction, index);
+      return;
+    }
+    RunningClock.storeTime(transaction);
+    RetainedDeletion deletion =
+        RetainedDeletion.newBuilder()
+            .setOrigin(transaction.createOrigin())
+            .setRunningMillis(transaction.getRunningMillis())
+            .setIsExpiry(isExpiry)
+            .setIsForUploadOnly(!mayHoldTail)
+            .build();
+    retainIndex(transaction, index.getUuid(), deletion);
+    index.getMergedUuidsList().forEach(uuid -> retainIndex(transaction, uuid, deletion));
+    Aliases.removeDeletedTarget(transaction, index.getName());
+    Streams.pruneIndices(transaction, index.getStream());
+  }
+
+  public static void releaseAll(Transaction transaction) {
+    transaction.getState().listDeletedIndices().forEach(transaction::removeIndex);
+  }
+
+  /**
+   * Returns whether {@code retained} is a deleted index whose deletion does not apply to {@code
+   * entry}, the leader's entry of that UUID. That is another copy of an unfollowed index, and must
+   * not get the deleted documents as a tail.
+   */
+  public static boolean isOtherCopy(IndexInfo retained, IndexInfo entry) {
+    IndexOrigin origin = PendingDeletions.getFirstOrigin(entry);
+    boolean isEarlierCopy =
+        CatalogChanges.wasOutsideCatalog(retained)
+            && origin.getEpoch() < PendingDeletions.getFirstOrigin(retained).getEpoch();
+    boolean isLaterCopy =
+        CatalogMarks.ORIGIN_ORDER.compare(origin, retained.getRetainedDeletion().getOrigin()) > 0;
+    return ClusterState.isDeleted(retained) && (isEarlierCopy || isLaterCopy);
+  }
+
+  /** Returns a member's catalog without the indices that are {@link #isOtherCopy other copies}. */
+  static ClusterState omitOtherCopies(ClusterState reported, ClusterState leader) {
+    MetadataDelta.Builder delta = MetadataDelta.newBuilder().setVersion(reported.version());
+    for (IndexInfo retained : reported.listDeletedIndices()) {
+      if (isOtherCopy(retained, leader.indices().getOrDefault(retained.getUuid(), retained))) {
+        delta.addRemovedIndices(retained.getUuid());
+      }
+    }
+    return reported.apply(delta.build());
+  }
+
+  /** A retained index stands alone: it is in no stream and in no merge. */
+  private static void retainIndex(Transaction transaction, long uuid, RetainedDeletion deletion) {
+    IndexInfo index = transaction.getIndex(uuid);
+    transaction.putIndex(
+        TailSources.setIncomplete(index.toBuilder(), List.of())
+            .clearPendingDeletion()
+            .clearStream()
+            .clearMergedInto()
+            .clearMergedUuids()
+            .clearMergePending()
+            .clearIsJoinDeferred()
+            .setRetainedDeletion(deletion)
+            .build());
+    transaction
+        .listShards(index)
+        .forEach(shard -> transaction.putShard(shard.toBuilder().clearTailSources()));
+    transaction.recordDeletion(index);
+  }
+
+  private static boolean isRetainable(Transaction transaction, IndexInfo index, boolean isExpiry) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (!Leadership.isLeader(cluster)
+        || listPossibleSuccessors(cluster).isEmpty()
+        || !ClusterState.isVisible(index)) {
+      return false;
+    }
+    if (!Capability.RETAINED_TAILS.isActive(cluster)) {
+      return FeatureLevel.SAFETY_RULES.isActive(cluster)
+          && index.getStream().isEmpty()
+          && index.getMergedUuidsCount() == 0
+          && !CatalogChanges.wasOutsideCatalog(index);
+    }
+    // Generations expire all the time, and one dark follower must not make each of them stay.
+    return !isExpiry
+        || index.getStream().isEmpty()
+        || UnreplicatedGenerations.hasLaggingFollower(transaction, index);
+  }
+
+  /**
+   * An elected leader merges the tombstones of a majority before its first write. An expiry has no
+   * tombstone, and a leader without a group awaits none.
+   */
+  private static boolean mayBeVoided(Transaction transaction, IndexInfo index) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (!Leadership.isLeader(cluster)) {
+      return index.hasFollow();
+    }
+    RetainedDeletion deletion = index.getRetainedDeletion();
+    long holderCount =
+        Members.listGrantors(cluster).stream()
+            .filter(member -> transaction.isMirroredBy(member, deletion.getOrigin()))
+            .count();
+    boolean isHeldByMajority =
+        Leadership.hasGroup(cluster) && holderCount >= cluster.getFailover().getGroupCount() / 2;
+    return (deletion.getIsExpiry() || !isHeldByMajority)
+        && !listPossibleSuccessors(cluster).stream()
+            .allMatch(member -> transaction.isMirroredBy(member, deletion.getOrigin()));
+  }
+
+  public static List<String> listPossibleSuccessors(ClusterInfo cluster) {
+    return Members.listGrantors(cluster).stream()
+        .filter(member -> !MemberReports.isExcluded(cluster, member))
+        .toList();
+  }
+
+  private static boolean hasTimedOut(Transaction transaction, IndexInfo index) {
+    return transaction.getRunningMillis() - index.getRetainedDeletion().getRunningMillis()
+        >= ShardExpiry.getLeasePeriodMillis(index);
+  }
+
+  private static boolean hasFullDisk(ClusterState state) {
+    return state.nodes().values().stream()
+        .anyMatch(node -> node.getAlive() && node.getDiskLevel() == NodeInfo.DiskLevel.FULL);
+  }
+}

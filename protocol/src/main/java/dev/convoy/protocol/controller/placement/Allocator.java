@@ -1,0 +1,243 @@
+package dev.convoy.protocol.controller.placement;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RetentionLease;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardPlacementOrBuilder;
+import dev.convoy.protocol.controller.settings.IndexSettings;
+import dev.convoy.protocol.controller.state.Lists;
+import dev.convoy.protocol.controller.state.ShardCounts;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the nodes for new copies. */
+public final class Allocator {
+  /** A node this far above the least loaded one of its zone is passed over despite its copyset. */
+  private static final double MAX_COPYSET_IMBALANCE = 1.2;
+
+  private Allocator() {}
+
+  /**
+   * Places the shards of a new index.
+   *
+   * @param previous the stream's previous generation, whose healthy nodes are reused unless its
+   *     group has others, and whose retention leases extend to the new index
+   */
+  public static void placeShards(
+      Transaction transaction, IndexInfo index, @Nullable IndexInfo previous) {
+    Topology topology = transaction.getTopology();
+    if (topology.getDataNodes().isEmpty()) {
+      throw ConvoyException.shardUnavailable(
+          "cannot place index [%s]: no data node is registered".formatted(index.getName()));
+    }
+    int voterCount = topology.getDesiredVoterCount(index);
+    var balancer = new WriteBalancer(transaction, index);
+    for (int number = 0; number < index.getShardCount(); number++) {
+      var shard =
+          ShardPlacement.newBuilder()
+              .setKey(new ShardId(index.getUuid(), number).toKey())
+              .setTerm(1);
+      if (Capability.PLACEMENT_VERSIONS.isActive(transaction.getCluster())) {
+        shard.setCreatedVersion(transaction.getPendingVersion());
+      }
+      ShardPlacement predecessor =
+          previous == null
+              ? null
+              : transaction.getState().shards().get(new ShardId(previous.getUuid(), number));
+      if (previous != null) {
+        // A follower that is absent during a rollover cannot take its own lease on the new index.
+        for (RetentionLease lease :
+            transaction.getShard(new ShardId(previous.getUuid(), 0)).getLeasesList()) {
+          shard.addLeases(lease.toBuilder().clearRetainedFrom());
+        }
+      }
+      if (!RunningTime.isRolledOver(index)) {
+        inheritVoters(
+            topology,
+            transaction
+                .getReplicaSets()
+                .findLastShard(transaction.getState(), ReplicaSets.Id.of(index, number)),
+            shard,
+            voterCount);
+      }
+      if (shard.getVotersCount() > 0
+          || previous == null
+          || previous.getPlacementGroup() == index.getPlacementGroup()) {
+        inheritVoters(topology, predecessor, shard, voterCount);
+      }
+      boolean isInherited = shard.getVotersCount() > 0;
+      addMissingVoters(transaction, shard, voterCount);
+      if (RunningTime.isRolledOver(index)) {
+        balancer.balanceOldShard(shard, isInherited);
+      } else {
+        balancer.balanceShard(shard, isInherited);
+        transaction.getReplicaSets().recordNewestShard(index, number);
+      }
+      if (predecessor != null) {
+        predecessor.getSearchReplicasList().stream()
+            .filter(topology::isAvailable)
+            .forEach(shard::addSearchReplicas);
+      }
+      placeSearchReplicas(transaction, index, shard);
+      transaction.putShard(shard);
+      transaction
+          .getCounts()
+          .setSize(shard.build(), DiskShares.estimateBytes(index) / index.getShardCount());
+    }
+  }
+
+  /** Returns the best node to join {@code voters}, or null if the zone rule admits none. */
+  public static @Nullable String selectVoter(
+      Transaction transaction, List<String> voters, int voterCount, Predicate<String> filter) {
+    Topology topology = transaction.getTopology();
+    int maxPerZone = topology.getMaxVotersPerZone(voterCount);
+    ShardCounts counts = transaction.getCounts();
+    List<String> candidates =
+        topology.getDataNodes().stream()
+            .filter(
+                node -> !voters.contains(node) && topology.countInZoneOf(node, voters) < maxPerZone)
+            .filter(filter)
+            .toList();
+    if (candidates.isEmpty()) {
+      return null;
+    }
+    Comparator<String> bySafety =
+        Comparator.comparing(topology::getHealth)
+            .thenComparingInt(node -> topology.countInZoneOf(node, voters));
+    Comparator<String> byLoad = Comparator.comparingLong(counts::getBytes);
+    String best = Collections.min(candidates, bySafety.thenComparing(byLoad));
+    if (voters.isEmpty()) {
+      return best;
+    }
+    int copyset = topology.getCopyset(voters.getFirst());
+    return candidates.stream()
+        .filter(node -> topology.getCopyset(node) == copyset && bySafety.compare(node, best) == 0)
+        .filter(
+            node ->
+                (double) (counts.getBytes(node) - ShardCounts.BASE_COPY_BYTES)
+                    <= (double) counts.getBytes(best) * MAX_COPYSET_IMBALANCE)
+        .min(byLoad)
+        .orElse(best);
+  }
+
+  /** Prefers the healthiest voter, and then the one with the fewest primaries. */
+  static String selectPrimary(Transaction transaction, List<String> voters) {
+    Topology topology = transaction.getTopology();
+    return Collections.min(
+        voters,
+        Comparator.comparing(topology::getHealth)
+            .thenComparingInt(transaction.getCounts()::getPrimaryCount));
+  }
+
+  /**
+   * Returns the next primary of {@code shard}. All write shards of a replica set get the same one.
+   * A hash spreads the successors, because primary counts change only after a handover.
+   */
+  static String selectSuccessor(
+      Transaction transaction, ShardPlacementOrBuilder shard, List<String> candidates) {
+    Topology topology = transaction.getTopology();
+    IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+    boolean takesWrites = !RunningTime.isRolledOver(index);
+    Comparator<String> byPreference =
+        Comparator.comparing(topology::getHealth)
+            .thenComparing(node -> takesWrites && topology.isBusyController(node));
+    String best = Collections.min(candidates, byPreference);
+    List<String> equals =
+        candidates.stream().filter(node -> byPreference.compare(node, best) == 0).sorted().toList();
+    long hash =
+        takesWrites && index.getPlacementGroup() != 0
+            ? new SplittableRandom(index.getPlacementGroup()).nextInt()
+            : index.getUuid() >> Integer.SIZE;
+    return equals.get(Math.floorMod(hash + shard.getKey().getShard(), equals.size()));
+  }
+
+  /** Adds and removes search replicas to match the setting. A node holds one copy of a shard. */
+  static void placeSearchReplicas(
+      Transaction transaction, IndexInfo index, ShardPlacement.Builder shard) {
+    int desiredCount = IndexSettings.getSearchReplicaCount(index);
+    if (desiredCount == 0) {
+      shard.clearSearchReplicas();
+      return;
+    }
+    Topology topology = transaction.getTopology();
+    Set<String> excluded = new HashSet<>(shard.getVotersList());
+    excluded.addAll(shard.getOutgoingVotersList());
+    excluded.addAll(shard.getLearnersList());
+    List<String> replicas =
+        shard.getSearchReplicasList().stream()
+            .filter(node -> !topology.isLeaving(node) && !excluded.contains(node))
+            .limit(desiredCount)
+            .collect(Collectors.toCollection(ArrayList::new));
+    while (replicas.size() < desiredCount) {
+      Optional<String> next =
+          topology.getDataNodes().stream()
+              .filter(
+                  node ->
+                      topology.isAvailable(node)
+                          && !excluded.contains(node)
+                          && !replicas.contains(node))
+              .min(
+                  Comparator.<String>comparingInt(node -> topology.countInZoneOf(node, replicas))
+                      .thenComparingLong(transaction.getCounts()::getBytes));
+      if (next.isEmpty()) {
+        break;
+      }
+      replicas.add(next.get());
+    }
+    shard.clearSearchReplicas().addAllSearchReplicas(replicas);
+  }
+
+  private static void addMissingVoters(
+      Transaction transaction, ShardPlacement.Builder shard, int voterCount) {
+    while (shard.getVotersCount() < voterCount) {
+      String node = selectVoter(transaction, shard.getVotersList(), voterCount, _ -> true);
+      if (node == null) {
+        return;
+      }
+      shard.addVoters(node);
+    }
+  }
+
+  /** Adds the healthy voters of {@code previous}, and its primary if they are the first. */
+  private static void inheritVoters(
+      Topology topology,
+      @Nullable ShardPlacement previous,
+      ShardPlacement.Builder shard,
+      int voterCount) {
+    if (previous == null) {
+      return;
+    }
+    boolean isFirstSource = shard.getVotersCount() == 0;
+    List<String> voters =
+        previous.getVotersCount() > voterCount
+            ? Lists.computeUnion(List.of(previous.getPrimary()), previous.getVotersList())
+            : previous.getVotersList();
+    for (String node : voters) {
+      if (topology.isAvailable(node)
+          && !shard.getVotersList().contains(node)
+          && !node.equals(previous.getLeavingVoter())
+          && shard.getVotersCount() < voterCount
+          && topology.countInZoneOf(node, shard.getVotersList())
+              < topology.getMaxVotersPerZone(voterCount)) {
+        shard.addVoters(node);
+      }
+    }
+    if (isFirstSource && shard.getVotersList().contains(previous.getPrimary())) {
+      shard.setPrimary(previous.getPrimary());
+    }
+  }
+}

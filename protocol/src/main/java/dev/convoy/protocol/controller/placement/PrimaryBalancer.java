@@ -1,0 +1,117 @@
+package dev.convoy.protocol.controller.placement;
+
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.catalog.Streams;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Requests the handovers that give each replica set one primary, and each node its part of them.
+ */
+final class PrimaryBalancer {
+  private static final int MAX_HANDOVERS_PER_ROUND = 500;
+  private static final double TOLERATED_IMBALANCE = 0.1;
+
+  private final Transaction transaction;
+  private final Topology topology;
+  private int handoverCount;
+
+  PrimaryBalancer(Transaction transaction) {
+    this.transaction = transaction;
+    topology = transaction.getTopology();
+  }
+
+  /** Elections pick the best log of each shard, so they can divide a set among its voters. */
+  void reuniteSets() {
+    for (List<ShardPlacement> shards : ReplicaSets.listShardsBySet(transaction).values()) {
+      if (shards.size() > 1) {
+        requestHandovers(shards, findMainPrimary(shards));
+      }
+    }
+  }
+
+  /**
+   * Balances the shards that take writes apart from the others, which cost a primary little.
+   * Returns whether it requested a handover.
+   */
+  boolean balancePrimaries(List<ShardPlacement> shards) {
+    List<List<ShardPlacement>> writable =
+        new ArrayList<>(ReplicaSets.listShardsBySet(transaction).values());
+    List<List<ShardPlacement>> rolledOver = new ArrayList<>();
+    for (ShardPlacement shard : shards) {
+      IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+      if (!Streams.isWriteIndex(transaction.getState(), index)) {
+        (index.getStream().isEmpty() ? writable : rolledOver).add(List.of(shard));
+      }
+    }
+    balanceSets(writable, topology::isBusyController);
+    balanceSets(rolledOver, _ -> false);
+    return handoverCount > 0;
+  }
+
+  private void balanceSets(List<List<ShardPlacement>> sets, Predicate<String> isAvoided) {
+    Map<String, Integer> setCounts = new HashMap<>();
+    sets.forEach(shards -> setCounts.merge(findMainPrimary(shards), 1, Integer::sum));
+    Comparator<String> byPreference =
+        Comparator.comparing(isAvoided::test)
+            .thenComparingInt(node -> setCounts.getOrDefault(node, 0));
+    for (List<ShardPlacement> shards : sets) {
+      String source = findMainPrimary(shards);
+      String target =
+          shards.getFirst().getVotersList().stream()
+              .filter(
+                  node -> shards.stream().allMatch(shard -> shard.getVotersList().contains(node)))
+              .min(byPreference)
+              .orElse(source);
+      int sourceCount = setCounts.getOrDefault(source, 0);
+      boolean isBetter =
+          isAvoided.test(source) == isAvoided.test(target)
+              ? sourceCount - setCounts.getOrDefault(target, 0)
+                  > Math.max(1, sourceCount * TOLERATED_IMBALANCE)
+              : isAvoided.test(source);
+      if (isBetter
+          && handoverCount < MAX_HANDOVERS_PER_ROUND
+          && shards.stream()
+              .allMatch(
+                  shard -> topology.isStable(shard) && shard.getPreferredPrimary().isEmpty())) {
+        requestHandovers(shards, target);
+        setCounts.merge(source, -1, Integer::sum);
+        setCounts.merge(target, 1, Integer::sum);
+      }
+    }
+  }
+
+  private void requestHandovers(List<ShardPlacement> shards, String target) {
+    for (ShardPlacement shard : shards) {
+      if (!shard.getPrimary().equals(target)
+          && shard.getPreferredPrimary().isEmpty()
+          && shard.getVotersList().contains(target)
+          && topology.isAvailable(target)
+          && shard.getLeavingVoter().isEmpty()
+          && shard.getOutgoingVotersCount() == 0) {
+        transaction.putShard(shard.toBuilder().setPreferredPrimary(target));
+        handoverCount++;
+      }
+    }
+  }
+
+  /** Returns the node that is, or is about to become, the primary of most of {@code shards}. */
+  private static String findMainPrimary(List<ShardPlacement> shards) {
+    Map<String, Integer> shardCounts = new TreeMap<>();
+    for (ShardPlacement shard : shards) {
+      shardCounts.merge(
+          shard.getPreferredPrimary().isEmpty() ? shard.getPrimary() : shard.getPreferredPrimary(),
+          1,
+          Integer::sum);
+    }
+    return Collections.max(shardCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+}

@@ -1,0 +1,241 @@
+package dev.convoy.protocol.controller.placement;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.catalog.Streams;
+import dev.convoy.protocol.controller.settings.ClusterSettings;
+import dev.convoy.protocol.controller.state.Interval;
+import dev.convoy.protocol.controller.state.ShardCounts;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Evens out bytes inside each zone, and primaries over each shard's voters. It runs after the set
+ * of nodes changed, in rounds, until a round moves nothing. The write shards of a replica set move
+ * together.
+ */
+public final class Rebalancer {
+  private static final long INTERVAL_MILLIS = 5_000;
+
+  /** A node gives copies away above this multiple of its share, which rollovers do not exceed. */
+  private static final double MAX_USED_SHARE = 1.2;
+
+  /** A node that has begun to give copies away continues down to this multiple. */
+  private static final double TARGET_USED_SHARE = 1.05;
+
+  private static final double MAX_UNMEASURED_FRACTION = 0.05;
+
+  private final Interval interval = new Interval(INTERVAL_MILLIS);
+
+  /** A replica set can have more shards than its target may recover at once. */
+  private final List<Move> plannedMoves = new ArrayList<>();
+
+  private final Set<String> sources = new HashSet<>();
+
+  private record Move(ShardId shardId, String source, String target) {}
+
+  public void rebalanceIfDue(Transaction transaction) {
+    if (!interval.isDue(transaction.getRunningMillis())) {
+      return;
+    }
+    new PrimaryBalancer(transaction).reuniteSets();
+    // A node that is dead but not lost is expected back, with its copies.
+    if (!ClusterSettings.isRebalanceEnabled(transaction.getCluster())
+        || transaction.getState().nodes().values().stream()
+            .anyMatch(node -> node.getHoldsData() && !node.getAlive() && !node.getLost())
+        || !transaction.getRepairQueue().takeRebalanceRequest()) {
+      return;
+    }
+    if (!isAnyCopyMoving(transaction)) {
+      if (plannedMoves.isEmpty()) {
+        planMoves(transaction);
+      }
+      plannedMoves.removeIf(move -> tryMove(transaction, move));
+    }
+    if (isAnyCopyMoving(transaction)
+        || new PrimaryBalancer(transaction).balancePrimaries(listShardsByStream(transaction))) {
+      transaction.getRepairQueue().requestRebalance();
+    } else {
+      sources.clear();
+    }
+  }
+
+  private static boolean isAnyCopyMoving(Transaction transaction) {
+    return transaction.getState().shards().values().stream()
+        .anyMatch(
+            shard ->
+                isMoving(shard)
+                    && transaction.getTopology().hasLiveMajority(shard.getVotersList()));
+  }
+
+  /**
+   * In this order a stream's generations are adjacent, so they move to the same node. The shards of
+   * one index, and streams with similar names, are scattered, because they tend to be equally busy.
+   */
+  private static List<ShardPlacement> listShardsByStream(Transaction transaction) {
+    return transaction.getState().indicesByName().values().stream()
+        .flatMap(
+            index ->
+                IntStream.range(0, index.getShardCount())
+                    .mapToObj(shard -> new ShardId(index.getUuid(), shard)))
+        .map(shardId -> Map.entry(computeMoveRank(transaction, shardId), shardId))
+        .sorted(Map.Entry.comparingByKey())
+        .map(entry -> transaction.getShard(entry.getValue()))
+        .toList();
+  }
+
+  private static int computeMoveRank(Transaction transaction, ShardId shardId) {
+    IndexInfo index = transaction.getIndex(shardId.indexUuid());
+    String name = ClusterState.getAccessName(index);
+    return new SplittableRandom(((long) name.hashCode() << Integer.SIZE) + shardId.shard())
+        .nextInt();
+  }
+
+  private void planMoves(Transaction transaction) {
+    if (!areSizesKnown(transaction)) {
+      transaction.getRepairQueue().requestRebalance();
+      return;
+    }
+    Collection<List<ShardPlacement>> sets = ReplicaSets.listShardsBySet(transaction).values();
+    List<List<ShardPlacement>> units = new ArrayList<>();
+    for (ShardPlacement shard : listShardsByStream(transaction)) {
+      if (!Streams.isWriteIndex(
+          transaction.getState(), transaction.getIndex(shard.getKey().getIndexUuid()))) {
+        units.add(List.of(shard));
+      }
+    }
+    units.addAll(sets);
+    double growth = transaction.getSamples().getWriteLoad(transaction).getDataGrowth();
+    for (List<String> zone : transaction.getTopology().listZones()) {
+      // With more nodes than replica sets, some nodes get their share only as the data grows.
+      double nodesPerSet =
+          (double) zone.size() / Math.max(PlacementGroups.GROUP_COUNT, sets.size());
+      planMoves(
+          transaction,
+          zone,
+          units,
+          new DiskShares(transaction, Math.clamp(nodesPerSet, 1, growth)));
+    }
+  }
+
+  /** Pairs the fullest node of {@code zone} with the emptiest one, and so on inwards. */
+  private void planMoves(
+      Transaction transaction,
+      List<String> zone,
+      List<List<ShardPlacement>> units,
+      DiskShares shares) {
+    Topology topology = transaction.getTopology();
+    ShardCounts counts = transaction.getCounts();
+    List<String> nodes =
+        zone.stream()
+            .filter(topology::isAvailable)
+            .sorted(Comparator.comparingLong(counts::getBytes))
+            .toList();
+    int maxMoves = ClusterSettings.getConcurrentRecoveries(transaction.getCluster());
+    Map<String, Transfer> transfersBySource = new HashMap<>();
+    for (int rank = 0; rank < nodes.size() / 2; rank++) {
+      String source = nodes.get(nodes.size() - 1 - rank);
+      String target = nodes.get(rank);
+      if (shares.getUsedShare(source)
+          > (sources.contains(source) ? TARGET_USED_SHARE : MAX_USED_SHARE)) {
+        sources.add(source);
+        transfersBySource.put(
+            source,
+            new Transfer(
+                target, (counts.getBytes(source) - counts.getBytes(target)) / 2, maxMoves));
+      }
+    }
+    if (transfersBySource.isEmpty()) {
+      return;
+    }
+    for (List<ShardPlacement> unit : units) {
+      for (String source : unit.getFirst().getVotersList()) {
+        Transfer transfer = transfersBySource.get(source);
+        if (transfer == null || transfer.remainingCopies() <= 0) {
+          continue;
+        }
+        long bytes = unit.stream().mapToLong(counts::getCopyBytes).sum();
+        if (bytes <= transfer.remainingBytes()
+            && unit.stream()
+                .allMatch(shard -> isMovable(topology, shard, source, transfer.target()))) {
+          unit.forEach(
+              shard ->
+                  plannedMoves.add(
+                      new Move(ShardId.fromKey(shard.getKey()), source, transfer.target())));
+          transfersBySource.put(
+              source,
+              new Transfer(
+                  transfer.target(),
+                  transfer.remainingBytes() - bytes,
+                  transfer.remainingCopies() - unit.size()));
+          break;
+        }
+      }
+    }
+  }
+
+  /** Returns false if {@code move} has to wait, and true if it has started or is obsolete. */
+  private static boolean tryMove(Transaction transaction, Move move) {
+    ShardPlacement shard = transaction.getState().shards().get(move.shardId());
+    Topology topology = transaction.getTopology();
+    if (shard == null
+        || !topology.isAvailable(move.target())
+        || !topology.hasLiveMajority(shard.getVotersList())) {
+      return true;
+    }
+    if (isMoving(shard)
+        || transaction.getCounts().getLearnerCount(move.target())
+            >= ClusterSettings.getConcurrentRecoveries(transaction.getCluster())) {
+      return false;
+    }
+    if (isMovable(topology, shard, move.source(), move.target())) {
+      transaction.putShard(
+          shard.toBuilder().addLearners(move.target()).setLeavingVoter(move.source()));
+    }
+    return true;
+  }
+
+  private static boolean isMoving(ShardPlacement shard) {
+    return shard.getLearnersCount() + shard.getOutgoingVotersCount() > 0
+        || (!shard.getLeavingVoter().isEmpty() && !shard.getPreferredPrimary().isEmpty());
+  }
+
+  private static boolean isMovable(
+      Topology topology, ShardPlacement shard, String source, String target) {
+    return topology.isStable(shard)
+        && shard.getVotersList().contains(source)
+        && !shard.getVotersList().contains(target)
+        && !shard.getSearchReplicasList().contains(target);
+  }
+
+  /** A new Raft leader has no samples, and would take shards that hold data for empty. */
+  private static boolean areSizesKnown(Transaction transaction) {
+    Collection<ShardPlacement> shards = transaction.getState().shards().values();
+    long unmeasuredCount =
+        shards.stream()
+            .filter(shard -> !transaction.getSamples().getSample(shard.getKey()).hasKey())
+            .filter(
+                shard ->
+                    shard.hasCommit()
+                        || transaction
+                                .getIndex(shard.getKey().getIndexUuid())
+                                .getExpectedWriteRate()
+                            > 0)
+            .count();
+    return (double) unmeasuredCount <= MAX_UNMEASURED_FRACTION * shards.size();
+  }
+
+  /** What one node may still give to {@code target} in this round. */
+  private record Transfer(String target, long remainingBytes, int remainingCopies) {}
+}

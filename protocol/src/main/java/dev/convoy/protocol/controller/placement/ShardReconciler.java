@@ -1,0 +1,181 @@
+package dev.convoy.protocol.controller.placement;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.catalog.Streams;
+import dev.convoy.protocol.controller.settings.ClusterSettings;
+import dev.convoy.protocol.controller.settings.IndexSettings;
+import dev.convoy.protocol.controller.state.Lists;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Moves a shard's placement one step towards the desired one. A replacement joins as a learner,
+ * becomes a voter, and only then does the old voter leave. Each step starts from the persisted
+ * placement, so a new controller continues where the last one stopped.
+ */
+public final class ShardReconciler {
+  private static final int MAX_SHARDS_PER_TICK = 500;
+
+  private ShardReconciler() {}
+
+  public static void reconcilePending(Transaction transaction) {
+    RepairQueue queue = transaction.getRepairQueue();
+    if (queue.takeScanRequest()) {
+      for (ShardPlacement shard : transaction.getState().shards().values()) {
+        if (!isSettled(transaction, shard)) {
+          queue.add(shard.getKey());
+        }
+      }
+    }
+    for (ShardId shardId : queue.takeShards(MAX_SHARDS_PER_TICK)) {
+      ShardPlacement shard = transaction.getState().shards().get(shardId);
+      if (shard != null) {
+        reconcile(transaction, shard.toBuilder());
+      }
+    }
+  }
+
+  /** Stores {@code shard} with its next step applied. */
+  static void reconcile(Transaction transaction, ShardPlacement.Builder shard) {
+    Topology topology = transaction.getTopology();
+    IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+    if (shard.getLearnersList().stream().anyMatch(topology::isLeaving)) {
+      shard.clearLearners().clearLeavingVoter();
+    }
+    if (!topology.isUsable(shard.getPreferredPrimary())) {
+      shard.clearPreferredPrimary();
+    }
+    // Without a live majority no change could commit, and a smaller voter set could lose writes.
+    // So could one during a repair that is still looking for the most complete log.
+    if (shard.getOutgoingVotersCount() == 0
+        && !shard.getAcceptsDataLoss()
+        && topology.hasLiveMajority(shard.getVotersList())) {
+      int voterCount = topology.getDesiredVoterCount(index);
+      if (shard.getVotersCount() > voterCount) {
+        removeVoter(transaction, shard);
+      } else {
+        updateLearner(transaction, shard, voterCount);
+      }
+    }
+    if (!topology.isUsable(shard.getPrimary()) && shard.getPreferredPrimary().isEmpty()) {
+      List<String> successors = shard.getVotersList().stream().filter(topology::isUsable).toList();
+      if (!successors.isEmpty()) {
+        shard.setPreferredPrimary(Allocator.selectSuccessor(transaction, shard, successors));
+      }
+    }
+    Allocator.placeSearchReplicas(transaction, index, shard);
+    transaction.putShard(shard);
+  }
+
+  /** Gives {@code primary} the next term. */
+  public static ShardPlacement.Builder startTerm(ShardPlacement.Builder shard, String primary) {
+    if (primary.equals(shard.getPreferredPrimary())) {
+      shard.clearPreferredPrimary();
+    }
+    return shard.setTerm(shard.getTerm() + 1).setPrimary(primary);
+  }
+
+  /** Enters the joint configuration of the current voters and {@code voters}. */
+  static void changeVoters(ShardPlacement.Builder shard, List<String> voters, String primary) {
+    List<String> outgoing = List.copyOf(shard.getVotersList());
+    startTerm(shard, primary)
+        .clearOutgoingVoters()
+        .addAllOutgoingVoters(outgoing)
+        .clearVoters()
+        .addAllVoters(voters);
+    if (!voters.contains(shard.getPreferredPrimary())) {
+      shard.clearPreferredPrimary();
+    }
+  }
+
+  private static boolean isSettled(Transaction transaction, ShardPlacement shard) {
+    Topology topology = transaction.getTopology();
+    IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+    return shard.getVotersCount() == topology.getDesiredVoterCount(index)
+        && shard.getLearnersCount() == 0
+        && topology.isUsable(shard.getPrimary())
+        && shard.getPreferredPrimary().isEmpty()
+        && findMisplacedVoter(topology, shard.getVotersList(), shard.getVotersCount()).isEmpty()
+        && shard.getSearchReplicasCount() == IndexSettings.getSearchReplicaCount(index)
+        && shard.getSearchReplicasList().stream().noneMatch(topology::isLeaving);
+  }
+
+  /** Returns a voter that is leaving or whose zone holds a majority, or the empty string. */
+  private static String findMisplacedVoter(Topology topology, List<String> voters, int voterCount) {
+    String misplaced = "";
+    for (String node : voters) {
+      if (topology.isLeaving(node)) {
+        return node;
+      }
+      if (topology.countInZoneOf(node, voters) > topology.getMaxVotersPerZone(voterCount)) {
+        misplaced = node;
+      }
+    }
+    return misplaced;
+  }
+
+  private static void updateLearner(
+      Transaction transaction, ShardPlacement.Builder shard, int voterCount) {
+    Topology topology = transaction.getTopology();
+    List<String> voters = shard.getVotersList();
+    String misplaced = findMisplacedVoter(topology, voters, voterCount);
+    if (voters.size() == voterCount && misplaced.isEmpty()) {
+      if (shard.getLeavingVoter().isEmpty()) {
+        shard.clearLearners();
+      }
+      return;
+    }
+    if (shard.getLearnersCount() > 0) {
+      return;
+    }
+    List<String> staying = Lists.copyWithout(voters, misplaced);
+    Predicate<String> isEligible = node -> topology.isUsable(node) && !voters.contains(node);
+    int maxLearners = ClusterSettings.getConcurrentRecoveries(transaction.getCluster());
+    Predicate<String> hasCapacity =
+        isEligible.and(node -> transaction.getCounts().getLearnerCount(node) < maxLearners);
+    String learner = Allocator.selectVoter(transaction, staying, voterCount, hasCapacity);
+    IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+    if (learner != null && Streams.isWriteIndex(transaction.getState(), index)) {
+      learner = new WriteBalancer(transaction, index).balanceLearner(shard, learner, isEligible);
+    }
+    if (learner != null && hasCapacity.test(learner)) {
+      shard.addLearners(learner);
+    } else if (Allocator.selectVoter(transaction, staying, voterCount, isEligible) != null) {
+      transaction.getRepairQueue().add(shard.getKey());
+    }
+  }
+
+  private static void removeVoter(Transaction transaction, ShardPlacement.Builder shard) {
+    Topology topology = transaction.getTopology();
+    List<String> voters = shard.getVotersList();
+    String removed =
+        Collections.max(
+            voters,
+            Comparator.<String, Boolean>comparing(topology::isLeaving)
+                .thenComparingInt(node -> topology.countInZoneOf(node, voters))
+                .thenComparing(node -> !topology.isAlive(node))
+                .thenComparing(node -> node.equals(shard.getLeavingVoter()))
+                .thenComparing(node -> !node.equals(shard.getPrimary()))
+                .thenComparingLong(transaction.getCounts()::getBytes));
+    List<String> remaining = Lists.copyWithout(voters, removed);
+    List<String> successors = remaining.stream().filter(topology::isAvailable).toList();
+    if (removed.equals(shard.getPrimary()) && topology.isAlive(removed) && !successors.isEmpty()) {
+      // A successor that has not caught up would nominate this voter and so reverse the change.
+      shard.setLeavingVoter(removed);
+      if (shard.getPreferredPrimary().isEmpty()) {
+        shard.setPreferredPrimary(Allocator.selectSuccessor(transaction, shard, successors));
+      }
+    } else if (topology.hasLiveMajority(remaining)) {
+      String primary =
+          remaining.contains(shard.getPrimary())
+              ? shard.getPrimary()
+              : Allocator.selectSuccessor(transaction, shard, remaining);
+      changeVoters(shard.clearLearners().clearLeavingVoter(), remaining, primary);
+    }
+  }
+}

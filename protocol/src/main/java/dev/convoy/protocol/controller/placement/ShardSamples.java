@@ -1,0 +1,112 @@
+package dev.convoy.protocol.controller.placement;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ShardKey;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardSample;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest measurements of each shard, and what is derived from one window of them. They live in
+ * the Raft leader's memory only.
+ */
+public final class ShardSamples {
+  private static final long RATE_WINDOW_MILLIS = 30_000;
+
+  private final Map<ShardId, ShardSample> latestSamples = new HashMap<>();
+  private final Set<ShardId> staleShards = new HashSet<>();
+  private final Map<Long, Long> operationsByIndex = new TreeMap<>();
+  private final Map<Long, Long> searchesByIndex = new TreeMap<>();
+  private final PlacementGroups.PeakRates peaks = new PlacementGroups.PeakRates();
+  private @Nullable Long windowStartMillis;
+  private StreamRates rates = new StreamRates(null, ClusterState.EMPTY, Map.of(), Map.of(), 1);
+  private @Nullable PlacementGroups groups;
+  private @Nullable WriteLoad writeLoad;
+
+  public void record(Transaction transaction, Collection<ShardSample> samples) {
+    ClusterState state = transaction.getState();
+    for (ShardSample sample : samples) {
+      ShardId shardId = ShardId.fromKey(sample.getKey());
+      ShardPlacement shard = state.shards().get(shardId);
+      if (shard == null) {
+        continue;
+      }
+      transaction.getCounts().setSize(shard, sample.getSizeBytes());
+      ShardSample previous = latestSamples.put(shardId, sample);
+      if (previous != null && sample.getEnd() > previous.getEnd()) {
+        operationsByIndex.merge(
+            shardId.indexUuid(), sample.getEnd() - previous.getEnd(), Long::sum);
+      }
+      if (sample.getStale()) {
+        staleShards.add(shardId);
+      } else {
+        staleShards.remove(shardId);
+      }
+    }
+    long nowMillis = transaction.getRunningMillis();
+    if (windowStartMillis == null || nowMillis < windowStartMillis) {
+      startWindow(nowMillis);
+    } else if (nowMillis - windowStartMillis >= RATE_WINDOW_MILLIS) {
+      rates =
+          new StreamRates(
+              rates,
+              state,
+              operationsByIndex,
+              searchesByIndex,
+              (nowMillis - windowStartMillis) / 1e3);
+      groups = null;
+      writeLoad = null;
+      startWindow(nowMillis);
+    }
+  }
+
+  public void recordSearches(Map<Long, Long> countsByIndexUuid) {
+    countsByIndexUuid.forEach((uuid, count) -> searchesByIndex.merge(uuid, count, Long::sum));
+  }
+
+  public void remove(ShardId shardId) {
+    latestSamples.remove(shardId);
+    staleShards.remove(shardId);
+  }
+
+  /** Returns an all-zero sample for a shard that has not been measured. */
+  public ShardSample getSample(ShardKey key) {
+    return latestSamples.getOrDefault(ShardId.fromKey(key), ShardSample.getDefaultInstance());
+  }
+
+  public boolean hasStaleShard() {
+    return !staleShards.isEmpty();
+  }
+
+  public StreamRates getRates() {
+    return rates;
+  }
+
+  public PlacementGroups getGroups(Transaction transaction) {
+    if (groups == null) {
+      groups = new PlacementGroups(transaction, rates, peaks);
+    }
+    return groups;
+  }
+
+  WriteLoad getWriteLoad(Transaction transaction) {
+    if (writeLoad == null) {
+      writeLoad = new WriteLoad(transaction, rates, getGroups(transaction));
+    }
+    return writeLoad;
+  }
+
+  private void startWindow(long nowMillis) {
+    windowStartMillis = nowMillis;
+    operationsByIndex.clear();
+    searchesByIndex.clear();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.convoy.protocol.controller.placement;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Tells, during one Raft term, whether any shard that new documents go to can take them. It needs
+ * no commit, because a hung disk can stop Raft too. Only {@link #lacksWritableShard} is
+ * thread-safe.
+ */
+public final class WriteTargets {
+  /** The time for a primary to win its election and be sampled. */
+  private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The controller checks nothing while it waits for a commit, so the last result expires. */
+  private static final long RESULT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Set<String> stalledNodes = new HashSet<>();
+  private long primarySeenAtNanos;
+  private volatile long checkedAtNanos;
+  private volatile boolean noWritableShard;
+
+  public WriteTargets(long nowNanos) {
+    primarySeenAtNanos = nowNanos;
+    checkedAtNanos = nowNanos;
+  }
+
+  public void setLogStalled(String node, boolean isStalled) {
+    if (isStalled) {
+      stalledNodes.add(node);
+    } else {
+      stalledNodes.remove(node);
+    }
+  }
+
+  /** Call it with every tick of the controller. */
+  public void checkShards(Transaction transaction, long nowNanos) {
+    if (hasWritableShard(transaction, /* requiresSample= */ true)) {
+      primarySeenAtNanos = nowNanos;
+    }
+    noWritableShard =
+        nowNanos - primarySeenAtNanos > ELECTION_TIMEOUT_NANOS
+            || !hasWritableShard(transaction, /* requiresSample= */ false);
+    checkedAtNanos = nowNanos;
+  }
+
+  public boolean lacksWritableShard(long nowNanos) {
+    return nowNanos - checkedAtNanos > RESULT_TIMEOUT_NANOS || noWritableShard;
+  }
+
+  /**
+   * Returns true also if there is no index, since a write then creates one. It stops at the first
+   * shard that qualifies.
+   *
+   * @param requiresSample whether the primary must have been sampled in its term, which shows that
+   *     it has won its election
+   */
+  private boolean hasWritableShard(Transaction transaction, boolean requiresSample) {
+    ClusterState state = transaction.getState();
+    Predicate<IndexInfo> isWritable =
+        index ->
+            transaction.listShards(index).stream()
+                .anyMatch(shard -> isWritable(transaction, shard, requiresSample));
+    return state.indices().values().stream().allMatch(ClusterState::isDeleted)
+        || state.streams().values().stream().map(transaction::getWriteIndex).anyMatch(isWritable)
+        || state.indices().values().stream()
+            .filter(index -> index.getStream().isEmpty() && !ClusterState.isDeleted(index))
+            .anyMatch(isWritable);
+  }
+
+  private boolean isWritable(
+      Transaction transaction, ShardPlacement shard, boolean requiresSample) {
+    ClusterState state = transaction.getState();
+    return canLogRecords(state, shard.getPrimary())
+        && hasWorkingMajority(state, shard.getVotersList())
+        && (shard.getOutgoingVotersCount() == 0
+            || hasWorkingMajority(state, shard.getOutgoingVotersList()))
+        && (!requiresSample
+            || transaction.getSamples().getSample(shard.getKey()).getTerm() == shard.getTerm());
+  }
+
+  private boolean hasWorkingMajority(ClusterState state, List<String> voters) {
+    return voters.stream().filter(voter -> canLogRecords(state, voter)).count() > voters.size() / 2;
+  }
+
+  private boolean canLogRecords(ClusterState state, String name) {
+    NodeInfo node = state.nodes().get(name);
+    return node != null
+        && node.getAlive()
+        && node.getDiskLevel() != NodeInfo.DiskLevel.FULL
+        && !stalledNodes.contains(name);
+  }
+}

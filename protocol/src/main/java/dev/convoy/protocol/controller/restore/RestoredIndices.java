@@ -1,0 +1,152 @@
+package dev.convoy.protocol.controller.restore;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RetryWindowInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.catalog.Aliases;
+import dev.convoy.protocol.controller.catalog.Indices;
+import dev.convoy.protocol.controller.catalog.LocalSettings;
+import dev.convoy.protocol.controller.catalog.Streams;
+import dev.convoy.protocol.controller.leadership.Incarnations;
+import dev.convoy.protocol.controller.lifecycle.IndexAges;
+import dev.convoy.protocol.controller.merge.IndexRenames;
+import dev.convoy.protocol.controller.merge.PendingDeletions;
+import dev.convoy.protocol.controller.state.Transaction;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import dev.convoy.protocol.snapshot.Restore;
+import dev.convoy.protocol.store.UploadPlan;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enters the result of a {@link Restore} into the catalog. Each index is a new one, with an origin
+ * after every tombstone, and differs from an empty one only in its commits and its source UUID.
+ */
+public final class RestoredIndices {
+  private RestoredIndices() {}
+
+  static void publish(Transaction transaction, Restore restore) {
+    // The source may have given out further sequence numbers and ids in the current incarnation.
+    Incarnations.beginAbove(transaction, findMaxIncarnation(transaction.getCluster(), restore));
+    Map<Long, Long> uuidsBySnapshotUuid = new LinkedHashMap<>();
+    IndexInfo previous = null;
+    for (DetachedIndex target : restore.indices()) {
+      IndexInfo index = describeIndex(transaction, target, previous, uuidsBySnapshotUuid);
+      Indices.add(transaction, index, previous);
+      transaction.removeDetachedIndex(index.getUuid());
+      for (ShardPlacement shard : transaction.listShards(index)) {
+        StoredCommit commit = target.getShards(shard.getKey().getShard()).getCommit();
+        if (!commit.getManifestKey().isEmpty()) {
+          transaction.putShard(shard.toBuilder().setCommit(commit));
+          transaction.getCounts().setSize(shard, commit.getSizeBytes());
+        }
+      }
+      uuidsBySnapshotUuid.put(target.getRestore().getSnapshotIndexUuid(), index.getUuid());
+      previous = index;
+    }
+    DetachedIndex first = restore.indices().getFirst();
+    if (first.hasStream()) {
+      StreamInfo stream =
+          first.getStream().toBuilder().addAllIndexUuids(uuidsBySnapshotUuid.values()).build();
+      transaction.putStream(stream);
+      Streams.appendWriteIndex(transaction, stream);
+    }
+    first
+        .getAliasesList()
+        .forEach(alias -> Aliases.addTarget(transaction, alias, restore.getTargetName()));
+    Indices.checkShardLimit(transaction);
+  }
+
+  /**
+   * Returns whether {@code stream} has a copy of one of the {@code adopted} generations. Merging
+   * the two streams would then show its events twice.
+   */
+  public static boolean repeatsGeneration(
+      ClusterState state, StreamInfo stream, List<IndexInfo> adopted) {
+    Set<Long> sourceUuids =
+        adopted.stream().map(ClusterState::getSourceUuid).collect(Collectors.toSet());
+    return stream.getIndexUuidsList().stream()
+        .map(state.indices()::get)
+        .map(ClusterState::getSourceUuid)
+        .anyMatch(sourceUuids::contains);
+  }
+
+  /** Copies what describes the documents, and nothing of the source's merges or roles. */
+  private static IndexInfo describeIndex(
+      Transaction transaction,
+      DetachedIndex target,
+      @Nullable IndexInfo previous,
+      Map<Long, Long> uuidsBySnapshotUuid) {
+    IndexInfo source = target.getIndex();
+    IndexInfo.Builder index =
+        Indices.describeNewIndex(
+                transaction, LocalSettings.getCatalogSettings(source), source.getShardCount())
+            .setUuid(source.getUuid())
+            .setSourceUuid(source.getSourceUuid())
+            .setName(IndexRenames.selectFreeName(transaction.getState(), source.getName(), source))
+            .setStream(source.getStream())
+            .setShardCount(source.getShardCount())
+            .setMappingJson(source.getMappingJson())
+            .setMappingVersion(source.getMappingVersion())
+            .setPlacementGroup(source.getPlacementGroup())
+            .setCreatedMillis(source.getCreatedMillis())
+            .setCreatedRunningMillis(RunningTime.getCreatedMillis(source))
+            .setRetentionStartRunningMillis(transaction.getRunningMillis());
+    LocalSettings.inherit(index, source);
+    if (!target.hasStream()) {
+      return index.build();
+    }
+    if (RunningTime.isRolledOver(source)) {
+      index
+          .setRolledOverMillis(source.getRolledOverMillis())
+          .setRolledOverRunningMillis(RunningTime.getRolledOverMillis(source))
+          .addAllFinishedShards(source.getFinishedShardsList())
+          .setTimeRanges(source.getTimeRanges());
+    } else {
+      IndexAges.markRolledOver(transaction, index);
+    }
+    if (source.hasRetryWindow()) {
+      RetryWindowInfo.Builder window = index.getRetryWindowBuilder();
+      source.getRetryWindow().getIndexUuidsList().stream()
+          .flatMap(uuid -> Stream.ofNullable(uuidsBySnapshotUuid.get(uuid)))
+          .forEach(window::addIndexUuids);
+    }
+    if (previous != null) {
+      index.setStreamOrigin(PendingDeletions.getFirstOrigin(previous));
+    }
+    return index.setCreatedByRecovery(source.getCreatedByRecovery()).build();
+  }
+
+  /** Returns the latest epoch of a snapshot from a repository, and 0 for one of this cluster's. */
+  static long findMaxEpoch(Restore restore) {
+    return restore.getRepository().equals(DeletedSnapshot.REPOSITORY)
+        ? 0
+        : streamBranches(restore).mapToLong(Branch::epoch).max().orElse(0);
+  }
+
+  private static Stream<Branch> streamBranches(Restore restore) {
+    return restore
+        .streamShards()
+        .flatMap(shard -> UploadPlan.parseMarks(shard.getCommit()).getEnds().keySet().stream());
+  }
+
+  private static long findMaxIncarnation(ClusterInfo cluster, Restore restore) {
+    return streamBranches(restore)
+        .filter(branch -> branch.epoch() == cluster.getEpoch())
+        .mapToLong(Branch::incarnation)
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.convoy.protocol.controller.settings;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Quantities;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.SettingsChange;
+import java.util.List;
+import java.util.Map;
+
+/** The supported index settings and their defaults. */
+public final class IndexSettings {
+  public static final String SHARD_COUNT = "index.number_of_shards";
+  public static final String REPLICA_COUNT = "index.number_of_replicas";
+  public static final String SEARCH_REPLICA_COUNT = "index.number_of_search_replicas";
+  public static final String LIFECYCLE_NAME = "index.lifecycle.name";
+  public static final String LEASE_PERIOD = "index.retention_lease.period";
+
+  public static final String SORT_FIELD = "index.sort.field";
+  public static final String SEAL_DELAY = "index.compaction.seal_delay";
+  public static final String ERASURE_DELAY = "index.compaction.erasure_delay";
+  public static final String FIELD_LIMIT = "index.mapping.total_fields.limit";
+  public static final String DEPTH_LIMIT = "index.mapping.depth.limit";
+  public static final int DEFAULT_VOTER_COUNT = 3;
+  public static final int MAX_SHARD_COUNT = 1024;
+
+  /** The settings that a follower may set differently from its leader. */
+  public static final List<String> LOCAL_KEYS = List.of(REPLICA_COUNT, SEARCH_REPLICA_COUNT);
+
+  private static final int MAX_REPLICA_COUNT = 1024;
+  private static final int MAX_RESULT_WINDOW = 1_000_000;
+  private static final Settings.Validator POSITIVE = Settings.requireInteger(1, Integer.MAX_VALUE);
+  private static final Map<String, Settings.Validator> VALIDATORS =
+      Map.ofEntries(
+          Map.entry(SHARD_COUNT, Settings.requireInteger(1, MAX_SHARD_COUNT)),
+          Map.entry(REPLICA_COUNT, Settings.requireInteger(0, MAX_REPLICA_COUNT)),
+          Map.entry(SEARCH_REPLICA_COUNT, Settings.requireInteger(0, MAX_REPLICA_COUNT)),
+          Map.entry(LIFECYCLE_NAME, (_, value) -> Names.checkResourceName(value)),
+          Map.entry(LEASE_PERIOD, Quantities::parseDuration),
+          Map.entry(SORT_FIELD, IndexSettings::checkSortField),
+          Map.entry(SEAL_DELAY, Quantities::parseDuration),
+          Map.entry(ERASURE_DELAY, Quantities::parseDuration),
+          Map.entry(FIELD_LIMIT, POSITIVE),
+          Map.entry(DEPTH_LIMIT, POSITIVE),
+          Map.entry("index.max_result_window", Settings.requireInteger(1, MAX_RESULT_WINDOW)),
+          // Accepted without effect: writes are always synced, searchable at once and compressed.
+          Map.entry(
+              "index.refresh_interval",
+              (key, value) -> Quantities.parseDuration(key, value.equals("-1") ? "0" : value)),
+          Map.entry(
+              "index.translog.durability",
+              Settings.requireOneOf("request", "async", "REQUEST", "ASYNC")),
+          Map.entry("index.translog.sync_interval", Quantities::parseDuration),
+          Map.entry("index.translog.flush_threshold_size", Quantities::parseByteSize),
+          Map.entry("index.replication.type", Settings.requireOneOf("DOCUMENT", "SEGMENT")),
+          Map.entry(
+              "index.codec",
+              Settings.requireOneOf(
+                  "default", "lz4", "best_compression", "zlib", "zstd", "zstd_no_dict")));
+
+  private IndexSettings() {}
+
+  /** Returns the configured replica count, or the default for the registered data nodes. */
+  public static int getReplicaCount(ClusterState state, IndexInfo index) {
+    if (index.containsSettings(REPLICA_COUNT)) {
+      return getConfiguredVoterCount(index) - 1;
+    }
+    long dataNodeCount =
+        state.nodes().values().stream()
+            .filter(NodeInfo::getHoldsData)
+            .limit(DEFAULT_VOTER_COUNT)
+            .count();
+    return (int) Math.max(0, dataNodeCount - 1);
+  }
+
+  /** Returns whether the rate of its placement group decided the shard count of {@code index}. */
+  public static boolean hasAutomaticShardCount(IndexInfo index) {
+    return !index.getStream().isEmpty() && !index.containsSettings(SHARD_COUNT);
+  }
+
+  public static int getSearchReplicaCount(IndexInfo index) {
+    return Integer.parseInt(index.getSettingsOrDefault(SEARCH_REPLICA_COUNT, "0"));
+  }
+
+  public static int getConfiguredVoterCount(IndexInfo index) {
+    return index.containsSettings(REPLICA_COUNT)
+        ? Integer.parseInt(index.getSettingsOrThrow(REPLICA_COUNT)) + 1
+        : DEFAULT_VOTER_COUNT;
+  }
+
+  /** Replaces each removed pattern by the settings that it matches, and fails if there is none. */
+  public static SettingsChange expandRemovals(SettingsChange change) {
+    SettingsChange.Builder expanded = change.toBuilder().clearRemoved();
+    for (String pattern : change.getRemovedList()) {
+      List<String> keys =
+          VALIDATORS.keySet().stream()
+              .filter(
+                  key ->
+                      key.equals(pattern)
+                          || (Wildcards.matches(pattern, key) && !key.equals(SHARD_COUNT)))
+              .sorted()
+              .toList();
+      if (keys.isEmpty()) {
+        throw Settings.createError("unknown setting [%s]".formatted(pattern));
+      }
+      expanded.addAllRemoved(keys);
+    }
+    return expanded.build();
+  }
+
+  /** Refuses the settings that a node of the initial feature level could not load. */
+  public static void checkFeatureLevel(ClusterInfo cluster, Map<String, String> settings) {
+    for (String key : List.of(SORT_FIELD, SEAL_DELAY, ERASURE_DELAY)) {
+      if (settings.containsKey(key) && !FeatureLevel.BRANCHES.isActive(cluster)) {
+        throw Settings.createError(
+            "setting [%s] is available once every node is upgraded".formatted(key));
+      }
+    }
+  }
+
+  private static void checkSortField(String key, String value) {
+    if (value.isBlank() || value.contains(",")) {
+      throw Settings.createError("[%s] must name one field but was [%s]".formatted(key, value));
+    }
+  }
+
+  public static void validate(Map<String, String> settings) {
+    settings.forEach((key, value) -> getValidator(key).validate(key, value));
+  }
+
+  /** Fails on an unknown key, whose null would leave the intended setting in force. */
+  public static void checkResetKeys(List<String> keys) {
+    keys.forEach(IndexSettings::getValidator);
+  }
+
+  private static Settings.Validator getValidator(String key) {
+    Settings.Validator validator = VALIDATORS.get(key);
+    if (validator == null) {
+      throw Settings.createError("unknown setting [%s]".formatted(key));
+    }
+    return validator;
+  }
+}

@@ -1,0 +1,17 @@
+package dev.convoy.protocol.controller.settings;
+
+import java.util.Map;
+
+/** Validates and merges mappings. The index module implements it. */
+@FunctionalInterface
+public interface MappingMerger {
+  /**
+   * Returns the canonical JSON of {@code updateJson} merged into {@code currentJson}, or throws a
+   * {@code ConvoyException}. Either may be empty.
+   *
+   * @param dynamic keep a field's existing definition instead of failing on a conflict
+   * @param settings the index settings that limit the result
+   */
+  String merge(
+      String currentJson, String updateJson, boolean dynamic, Map<String, String> settings);
+}

@@ -1,0 +1,110 @@
+package dev.convoy.protocol.controller.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.PutMapping;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.ControllerFixture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class CatalogBudgetTest {
+  private static final int TEXT_LENGTH = 50_000;
+
+  private final ControllerFixture home = new ControllerFixture("home", 3);
+
+  @AfterEach
+  void checkThatTheSizeDoesNotDependOnTheHistory() {
+    for (ClusterState state : home.listStates()) {
+      assertThat(state.catalogSize())
+          .isEqualTo(ClusterState.EMPTY.apply(state.toSnapshot()).catalogSize());
+    }
+  }
+
+  @Test
+  void fullCatalogRefusesGrowthUntilAnIndexIsDeleted() {
+    home.create("old");
+    home.create("kept");
+    home.getController().setCatalogLimit(getCatalogBytes());
+
+    assertRefused("catalog", () -> home.create("new"));
+    assertRefused("catalog", () -> putLargeMapping("kept"));
+    home.deleteIndex("old");
+    home.create("new");
+    assertThat(home.getState().indicesByName()).containsOnlyKeys("kept", "new");
+  }
+
+  @Test
+  void fullCatalogAcceptsRolloversAndChangesOfCredentials() {
+    home.putStreamTemplate("{}");
+    home.createStreams(1);
+    home.putResource(Resource.Kind.CREDENTIAL, "key", "{}");
+    home.getController().setCatalogLimit(1);
+
+    home.rollOver("events-0");
+    home.putStreamTemplate("{}");
+    home.putResource(Resource.Kind.CREDENTIAL, "key", "{'invalidated':true}");
+
+    assertThat(home.listBackingIndices("events-0")).hasSize(2);
+    assertRefused(
+        "catalog_documents", () -> home.putResource(Resource.Kind.CREDENTIAL, "other", "{}"));
+  }
+
+  @Test
+  void templatesLeaveHalfOfTheBudgetToIndices() {
+    home.getController().setCatalogLimit(5 * TEXT_LENGTH);
+    putLargeTemplate("first");
+
+    assertRefused("catalog_documents", () -> putLargeTemplate("second"));
+    home.create("index");
+    putLargeMapping("index");
+    assertThat(home.getIndex("index").getMappingVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void equalMappingsCountOnce() {
+    for (String index : new String[] {"a", "b", "c"}) {
+      home.create(index);
+      putLargeMapping(index);
+    }
+    home.deleteIndex("a");
+    assertThat(getCatalogBytes()).isBetween((long) TEXT_LENGTH, 2L * TEXT_LENGTH);
+
+    home.deleteIndex("b");
+    home.deleteIndex("c");
+    assertThat(getCatalogBytes()).isZero();
+  }
+
+  private long getCatalogBytes() {
+    return home.getState().catalogSize().getTotalBytes();
+  }
+
+  private void putLargeTemplate(String name) {
+    home.putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        name,
+        "{'index_patterns':'%s','_meta':{'text':'%s'}}".formatted(name, "x".repeat(TEXT_LENGTH)));
+  }
+
+  private void putLargeMapping(String index) {
+    home.execute(
+        Command.newBuilder()
+            .setPutMapping(
+                PutMapping.newBuilder()
+                    .addIndexUuids(home.getIndex(index).getUuid())
+                    .setMappingJson("{\"properties\":{\"" + "x".repeat(TEXT_LENGTH) + "\":{}}}")));
+  }
+
+  private void assertRefused(String budgetName, ThrowingCallable command) {
+    ClusterState before = home.getState();
+    assertThatThrownBy(command)
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CATALOG_FULL)
+        .hasMessageContaining("[" + budgetName + "]");
+    assertThat(home.getState()).isEqualTo(before);
+  }
+}

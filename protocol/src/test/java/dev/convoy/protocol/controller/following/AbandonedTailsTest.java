@@ -1,0 +1,61 @@
+package dev.convoy.protocol.controller.following;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.Epochs;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.merge.TailSources;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AbandonedTailsTest {
+  private final ControllerFixture home = new ControllerFixture("home", 1, "east");
+  private final ControllerFixture east = new ControllerFixture("east", 1, "home");
+  private final ControllerFixture partner = new ControllerFixture("partner", 1, "home", "east");
+
+  @ParameterizedTest
+  @CsvSource({"true, true, true", "true, false, false", "false, true, false"})
+  void onlyALimitedFollowerDiscardsAnEpochWhoseLossBothClustersHaveAccepted(
+      boolean hasLimitedScope, boolean acceptsLoss, boolean isDiscarded) {
+    home.update(Completeness::trackLineage);
+    home.execute(Command.newBuilder().setAutoCreate("shared"));
+    east.follow(home, "*");
+    home.execute(Command.newBuilder().setAutoCreate("lost"));
+    partner.follow(home, "*");
+    east.promote(Epochs.pack(2, 1));
+    if (acceptsLoss) {
+      east.update(TailSources::acceptLoss);
+    }
+    east.update(Completeness::markComplete);
+    partner.enterEpochOf(east);
+    MetadataDelta.Builder snapshot = east.exportCatalog(0, "partner").toBuilder();
+    snapshot
+        .getClusterBuilder()
+        .getCatalogBuilder()
+        .setPartial(true)
+        .setHasLimitedScope(hasLimitedScope);
+
+    partner.update(transaction -> CatalogMirror.apply(transaction, snapshot.build()));
+
+    assertThat(AbandonedTails.listEpochs(partner.getState().cluster())).isEmpty();
+    assertThat(partner.getState().indicesByName()).containsKey("lost");
+    assertThat(AbandonedTails.listKeptIndices(partner.getState())).hasSize(isDiscarded ? 1 : 0);
+
+    if (isDiscarded) {
+      partner.update(TailSources::acceptLoss);
+    } else {
+      assertThatThrownBy(() -> partner.update(TailSources::acceptLoss))
+          .hasMessageContaining("read-only in follower");
+    }
+
+    assertThat(AbandonedTails.listKeptIndices(partner.getState())).isEmpty();
+    assertThat(AbandonedTails.listEpochs(partner.getState().cluster()).contains(Epochs.FIRST))
+        .isEqualTo(isDiscarded);
+    assertThat(partner.getState().indicesByName()).containsKey("shared");
+    assertThat(partner.getState().indicesByName().containsKey("lost")).isEqualTo(!isDiscarded);
+  }
+}

@@ -1,0 +1,309 @@
+package dev.convoy.protocol.controller.merge;
+
+import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.Unfollow;
+import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.controller.TwoClusterTestCase;
+import dev.convoy.protocol.controller.following.CatalogExport;
+import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.lifecycle.Retention;
+import dev.convoy.protocol.controller.settings.IndexSettings;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A leader keeps the copies of a deleted index until no successor can need their tail. */
+class RetainedDeletionsTest extends TwoClusterTestCase {
+  private static final String STREAM = "events-0";
+
+  private long uuid;
+
+  @BeforeEach
+  void createSharedIndex() {
+    home.update(Completeness::trackLineage);
+    home.create("orders");
+    uuid = home.getIndex("orders").getUuid();
+    east.follow(home, "*");
+    home.update(transaction -> Members.updateMember(transaction, "east", member -> member));
+  }
+
+  @Test
+  void retainedIndexIsDeletedForClients() {
+    addAlias(home, "all", "orders");
+    home.deleteIndex("orders");
+
+    assertRetained();
+    assertThat(home.getState().indicesByName()).isEmpty();
+    assertThat(CatalogChanges.listAliasTargets(home.getState(), "all")).isEmpty();
+    assertThatThrownBy(() -> home.execute(Command.newBuilder().setDeleteIndex(uuid)))
+        .hasMessageContaining("no such index");
+  }
+
+  @Test
+  void followerMirrorsTheDeletionWhichReleasesTheCopies() {
+    int knownVersion = home.listStates().size() - 1;
+    home.deleteIndex("orders");
+    assertThat(home.exportCatalog(knownVersion, "east").getRemovedIndicesList())
+        .containsExactly(uuid);
+    assertThat(home.exportCatalog(knownVersion, "east").getIndicesList()).isEmpty();
+
+    exchangeCatalogs(home, east);
+    home.advance(Duration.ofSeconds(1));
+
+    assertThat(east.getState().shards()).isEmpty();
+    assertThat(home.getState().shards()).isEmpty();
+  }
+
+  @Test
+  void successorThatVoidsTheDeletionRecoversTheTail() {
+    Command.Builder mapping = Command.newBuilder();
+    mapping
+        .getPutMappingBuilder()
+        .addIndexUuids(uuid)
+        .setMappingJson("{\"properties\":{\"added\":{\"type\":\"long\"}}}");
+    home.execute(mapping);
+    home.deleteIndex("orders");
+
+    promoteEastAndMerge();
+
+    assertThat(east.getIndex("orders").getMappingJson()).contains("added");
+    assertAwaitsTailOfHome("orders");
+    east.report(east.getShard("orders"), ShardReport.newBuilder().setWrittenAfterDeletion(true));
+    exchangeCatalogs(east, home);
+    assertThat(home.getIndex("orders").getUuid()).isEqualTo(uuid);
+    assertThat(home.getIndex("orders").hasPendingDeletion()).isFalse();
+  }
+
+  @Test
+  void mergedDeletionDoesNotAwaitTheTailOfItsAuthor() {
+    home.deleteIndex("orders");
+    promoteEastAndMerge();
+
+    east.report(east.getShard("orders"), ShardReport.newBuilder().setWrittenAfterDeletion(false));
+    east.update(PendingDeletions::deleteChecked);
+
+    assertThat(east.getState().indices()).doesNotContainKey(uuid);
+  }
+
+  @Test
+  void successorRecoversTheTailOfAnExpiredIndex() {
+    home.update(transaction -> Retention.removeExpiredIndex(transaction, home.getIndex("orders")));
+
+    promoteEastAndMerge();
+
+    assertAwaitsTailOfHome("orders");
+    assertThat(home.getIndex("orders").getUuid()).isEqualTo(uuid);
+  }
+
+  @Test
+  void successorDoesNotAdoptARetainedIndex() {
+    home.create("unseen");
+    long unseenUuid = home.getIndex("unseen").getUuid();
+    home.deleteIndex("unseen");
+
+    promoteEastAndMerge();
+
+    assertThat(east.getState().indices()).doesNotContainKey(unseenUuid);
+    assertThat(home.getState().indices()).doesNotContainKey(unseenUuid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorThatVoidsTheDeletionRecoversTheTailOfAGeneration(boolean deletesStream) {
+    home.putStreamTemplate("{}");
+    home.create(STREAM);
+    east.mirror(home);
+    String generation = home.listBackingIndices(STREAM).getFirst();
+    if (deletesStream) {
+      home.execute(Command.newBuilder().setDeleteStream(STREAM));
+    } else {
+      home.rollOver(STREAM);
+      home.deleteIndex(generation);
+    }
+    assertThat(home.getState().indicesByName()).doesNotContainKey(generation);
+
+    promoteEastAndMerge();
+
+    assertAwaitsTailOfHome(generation);
+    east.report(east.getShard(generation), ShardReport.newBuilder().setWrittenAfterDeletion(true));
+    exchangeCatalogs(east, home);
+    assertThat(home.getIndex(generation).getStream()).isEqualTo(STREAM);
+    assertThat(home.listBackingIndices(STREAM)).isEqualTo(east.listBackingIndices(STREAM));
+  }
+
+  @Test
+  void deletedTargetIsRetainedWithItsHiddenIndex() {
+    home.create("twice");
+    east.promote(2);
+    east.create("twice");
+    exchangeCatalogs(east, home);
+    IndexInfo target = east.getIndex("twice");
+
+    east.deleteIndex("twice");
+
+    assertThat(east.getState().listDeletedIndices())
+        .extracting(IndexInfo::getUuid)
+        .containsExactlyInAnyOrder(target.getUuid(), target.getMergedUuids(0));
+    home.promote(3);
+    exchangeCatalogs(home, east);
+    assertThat(home.getShard("twice").getTailSourcesList())
+        .anyMatch(source -> !source.getTransportAddress().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tailOfAnUnfollowedIndexGoesOnlyToACopyThatTheDeletionAppliesTo(boolean isMirrored) {
+    long createdVersionInEast = east.getShard("orders").getCreatedVersion();
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    east.promote(2);
+    if (isMirrored) {
+      exchangeCatalogs(east, home);
+      recoverTailOfHome();
+    }
+    east.deleteIndex("orders");
+    assertThat(east.getState().listDeletedIndices()).hasSize(1);
+
+    home.promote(3);
+    exchangeCatalogs(home, east);
+
+    assertThat(home.getIndex("orders").hasPendingDeletion()).isEqualTo(isMirrored);
+    assertThat(TailSources.findSource(home.getShard("orders"), "east") >= 0).isEqualTo(isMirrored);
+    // The spared copy replaces the deleted one in a new placement.
+    assertThat(east.getShard("orders").getCreatedVersion() > createdVersionInEast)
+        .isEqualTo(!isMirrored);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportOfAnotherMemberKeepsTheCopies(boolean hasMirroredDeletion) {
+    ControllerFixture west = new ControllerFixture("west", 3, "home");
+    west.follow(home, "*");
+    home.deleteIndex("orders");
+    if (hasMirroredDeletion) {
+      west.mirror(home);
+    }
+    home.update(transaction -> MemberReports.requestReport(transaction, "west"));
+
+    home.update(
+        transaction ->
+            CatalogAdoption.applyChanges(
+                transaction, CatalogExport.exportChanges(west.getState(), Map.of())));
+    home.update(transaction -> CatalogAdoption.apply(transaction, west.exportCatalog(0, "home")));
+
+    assertRetained();
+    assertThat(home.getState().shards().values())
+        .allMatch(shard -> shard.getTailSourcesCount() == 0);
+  }
+
+  @Test
+  void unfollowedIndexIsNotDeletedWhileAnotherCopyIsBeingMergedIntoIt() {
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    east.update(transaction -> Members.updateMember(transaction, "home", member -> member));
+    promoteEastAndMerge();
+
+    assertThatThrownBy(() -> east.deleteIndex("orders"))
+        .hasMessageContaining("until the copy of cluster [home] is merged");
+
+    recoverTailOfHome();
+    east.deleteIndex("orders");
+    assertThat(east.getState().findIndex(uuid)).isNull();
+  }
+
+  @Test
+  void unfollowedCopyThatIsPromotedAfterTheDeletionReplacesTheRetainedOne() {
+    long createdVersion = home.getShard("orders").getCreatedVersion();
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    home.deleteIndex("orders");
+    assertRetained();
+
+    promoteEastAndMerge();
+
+    assertThat(TailSources.findSource(east.getShard("orders"), "home")).isNegative();
+    assertThat(home.getShard("orders").getCreatedVersion()).isGreaterThan(createdVersion);
+  }
+
+  @Test
+  void leasePeriodReleasesTheCopies() {
+    home.putIndexSetting("orders", IndexSettings.LEASE_PERIOD, "1h");
+    home.deleteIndex("orders");
+    home.restartController();
+    home.advance(Duration.ZERO);
+
+    home.advance(Duration.ofMinutes(59));
+    assertRetained();
+    home.advance(Duration.ofMinutes(2));
+    assertThat(home.getState().shards()).isEmpty();
+  }
+
+  @Test
+  void acceptedLossReleasesTheCopies() {
+    home.deleteIndex("orders");
+    assertRetained();
+
+    home.update(TailSources::acceptLoss);
+    home.advance(Duration.ofSeconds(1));
+
+    assertThat(home.getState().shards()).isEmpty();
+  }
+
+  @Test
+  void fullDiskReleasesTheCopies() {
+    String node = home.getShard("orders").getPrimary();
+    home.deleteIndex("orders");
+    assertRetained();
+
+    Command.Builder command = Command.newBuilder();
+    command.getSetDiskLevelBuilder().setNode(node).setLevel(NodeInfo.DiskLevel.FULL);
+    home.execute(command);
+    home.advance(Duration.ofSeconds(1));
+
+    assertThat(home.getState().shards()).isEmpty();
+  }
+
+  @Test
+  void shardLimitReleasesTheCopiesWithoutAnotherTombstone() {
+    home.putSetting("cluster.max_shards", "1");
+    home.deleteIndex("orders");
+
+    home.create("orders");
+
+    IndexInfo successor = home.getIndex("orders");
+    assertThat(home.getState().indices()).containsOnlyKeys(successor.getUuid());
+    assertThat(PendingDeletions.findTombstone(home.getState(), successor)).isEmpty();
+  }
+
+  private void recoverTailOfHome() {
+    long round = MemberReports.getRound(east.getState().cluster(), "home");
+    east.report(
+        east.getShard("orders"),
+        ShardReport.newBuilder().setTailRecovered("home").setReportRound(round));
+  }
+
+  private void assertRetained() {
+    ClusterState state = home.getState();
+    assertThat(state.findIndex(uuid)).isNull();
+    assertThat(state.shards()).containsKey(new ShardId(uuid, 0));
+  }
+
+  private void assertAwaitsTailOfHome(String indexName) {
+    assertThat(east.getShard(indexName).getTailSourcesList())
+        .filteredOn(source -> !source.getTransportAddress().isEmpty())
+        .extracting(RemoteShard::getCluster)
+        .containsExactly("home");
+  }
+}

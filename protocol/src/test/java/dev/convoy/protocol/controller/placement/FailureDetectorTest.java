@@ -1,0 +1,54 @@
+package dev.convoy.protocol.controller.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.NodeInfo;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FailureDetectorTest {
+  private static final NodeInfo NODE =
+      NodeInfo.newBuilder().setName("a").setSessionId(2).setAlive(true).build();
+
+  private final FailureDetector detector = new FailureDetector(0);
+  private long nowNanos;
+
+  @BeforeEach
+  void hearFromTheNodeAfterStartup() {
+    runFor(10_000);
+    detector.recordHeartbeat("a", 2, nowNanos);
+  }
+
+  @Test
+  void silenceCountsDespiteHeartbeatsOfAnEarlierBoot() {
+    runFor(1_900);
+    detector.recordHeartbeat("a", 1, nowNanos);
+    assertThat(detector.isAlive(NODE, nowNanos)).isTrue();
+    runFor(200);
+    assertThat(detector.isAlive(NODE, nowNanos)).isFalse();
+  }
+
+  @Test
+  void pauseOfTheControllerIsNotSilenceOfTheNode() {
+    nowNanos += TimeUnit.MINUTES.toNanos(1);
+    assertThat(detector.isAlive(NODE, nowNanos)).isTrue();
+    runFor(2_100);
+    assertThat(detector.isAlive(NODE, nowNanos)).isFalse();
+  }
+
+  @Test
+  void refusalCountsUnlessAHeartbeatIsNewer() {
+    detector.recordRefusal("a", nowNanos - 1);
+    assertThat(detector.isAlive(NODE, nowNanos)).isTrue();
+    detector.recordRefusal("a", nowNanos + 1);
+    assertThat(detector.isAlive(NODE, nowNanos + 2)).isFalse();
+  }
+
+  private void runFor(int millis) {
+    for (int elapsed = 0; elapsed < millis; elapsed += 100) {
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
+      detector.tick(nowNanos);
+    }
+  }
+}

@@ -1,0 +1,315 @@
+package dev.convoy.protocol.controller.restore;
+
+import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.SnapshotCommand;
+import dev.convoy.model.proto.StartRestore;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.controller.TwoClusterTestCase;
+import dev.convoy.protocol.controller.merge.CatalogChanges;
+import dev.convoy.protocol.controller.settings.IndexSettings;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import dev.convoy.protocol.snapshot.Restore;
+import dev.convoy.protocol.store.GarbageRules;
+import dev.convoy.protocol.store.ObjectKey;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Undelete and restores on the controller. The tests play the primaries and the copying nodes. */
+class RestoresTest extends TwoClusterTestCase {
+  private static final String HASH = "0".repeat(64);
+  private static final long END = 10;
+
+  private long lastRestoreId;
+
+  @BeforeEach
+  void configureStores() {
+    for (ControllerFixture cluster : List.of(home, east)) {
+      cluster.update(
+          transaction ->
+              transaction
+                  .getState()
+                  .nodes()
+                  .values()
+                  .forEach(
+                      node ->
+                          transaction.putNode(node.toBuilder().setHasObjectStore(true).build())));
+    }
+    home.putStreamTemplate("{}");
+  }
+
+  @Test
+  void copiesStayUntilAPrimaryOfANewTermHasStoredItsLog() {
+    home.create("orders");
+    ShardPlacement before = home.getShard("orders");
+    ShardId shardId = ShardId.fromKey(before.getKey());
+    home.deleteIndex("orders");
+    ShardPlacement retained = home.getState().shards().get(shardId);
+
+    execute(home, DeletedSnapshot.createFinalReport(before, 0));
+    execute(home, DeletedSnapshot.createFinalReport(retained, END));
+    home.advance(Duration.ofHours(13));
+    assertThat(getSnapshotState(home, "orders")).isEqualTo(DeletedSnapshot.State.IN_PROGRESS);
+    assertThatThrownBy(() -> startRestore(home, "orders", "orders"))
+        .hasMessageContaining("not in the object store yet");
+
+    storeFinalCommits(home);
+    assertThat(getSnapshotState(home, "orders")).isEqualTo(DeletedSnapshot.State.SUCCESS);
+    assertThat(home.getState().shards()).isEmpty();
+    assertThat(GarbageRules.isDirectoryInUse(home.getState(), shardId)).isTrue();
+
+    home.restartController();
+    home.advance(Duration.ZERO);
+    home.advance(Duration.ofHours(10));
+    assertThat(GarbageRules.isDirectoryInUse(home.getState(), shardId)).isTrue();
+    home.advance(Duration.ofHours(2));
+    assertThat(GarbageRules.isDirectoryInUse(home.getState(), shardId)).isFalse();
+  }
+
+  @Test
+  void purgeDisabledPeriodAndMissingCapabilityKeepNothing() {
+    home.create("orders");
+    home.execute(
+        Command.newBuilder().setDeleteIndex(home.getIndex("orders").getUuid()).setPurge(true));
+    home.putSetting("cluster.undelete.period", "0s");
+    home.create("orders");
+    home.deleteIndex("orders");
+    east.update(transaction -> transaction.updateCluster(cluster -> cluster.setFeatureLevel(3)));
+    east.create("orders");
+    east.deleteIndex("orders");
+
+    assertThat(home.getState().detachedIndices()).isEmpty();
+    assertThat(east.getState().detachedIndices()).isEmpty();
+  }
+
+  @Test
+  void streamIsPublishedWholeUnderNewUuidsAndFollowed() {
+    east.follow(home, "*");
+    home.create("events-0");
+    home.rollOver("events-0");
+    addAlias(home, "all", "events-0");
+    List<String> names = home.listBackingIndices("events-0");
+    List<Long> uuids = home.getState().streams().get("events-0").getIndexUuidsList();
+    long incarnation = home.getState().cluster().getIncarnation();
+    deleteStream(home, "events-0");
+    east.mirror(home);
+    assertThat(east.getState().detachedIndices()).isEmpty();
+
+    startRestore(home, "events-0", "events-0");
+    copyCommit(home, listTasks(home).getFirst());
+    home.restartController();
+    home.advance(Duration.ZERO);
+    home.advance(Duration.ofHours(25));
+    assertThat(home.getState().streams()).isEmpty();
+    finishRestores(home);
+    east.mirror(home);
+
+    assertThat(home.getState().cluster().getIncarnation()).isGreaterThan(incarnation);
+    for (ControllerFixture cluster : List.of(home, east)) {
+      assertThat(cluster.listBackingIndices("events-0"))
+          .hasSize(3)
+          .startsWith(names.toArray(String[]::new));
+      assertThat(names.stream().map(name -> cluster.getIndex(name).getSourceUuid()))
+          .isEqualTo(uuids);
+      assertThat(cluster.getState().streams().get("events-0").getIndexUuidsList())
+          .doesNotContainAnyElementsOf(uuids);
+      assertThat(CatalogChanges.listAliasTargets(cluster.getState(), "all"))
+          .containsExactly("events-0");
+    }
+    assertThat(home.getShard(names.getFirst()).getCommit().getEnd()).isEqualTo(END);
+  }
+
+  @Test
+  void retentionLeavesASnapshotAndStartsAgainAfterARestore() {
+    putPolicy(home, "short", 2);
+    createIndex(home, "orders", IndexSettings.LIFECYCLE_NAME, "short");
+    home.advance(Duration.ofHours(3));
+    assertThat(home.getIndex("orders")).isNull();
+    storeFinalCommits(home);
+    startRestore(home, "orders", "orders");
+    finishRestores(home);
+
+    home.advance(Duration.ofHours(1));
+    assertThat(home.getIndex("orders")).isNotNull();
+    home.advance(Duration.ofHours(2));
+    assertThat(home.getIndex("orders")).isNull();
+    assertThatThrownBy(() -> startRestore(home, "orders", "orders"))
+        .hasMessageContaining("was deleted 2 times");
+  }
+
+  @Test
+  void usedNameRefusesOrFailsARestoreWithoutAChange() {
+    deleteNewIndex(home, "orders");
+    home.create("taken");
+    ClusterState before = home.getState();
+    assertThatThrownBy(() -> startRestore(home, "orders", "taken")).hasMessageContaining("exists");
+    assertThat(home.getState()).isEqualTo(before);
+
+    startRestore(home, "orders", "orders");
+    assertThatThrownBy(() -> startRestore(home, "orders", "orders"))
+        .hasMessageContaining("already being restored");
+    ShardId reserved = listTasks(home).getFirst().shardId();
+    assertThat(GarbageRules.isDirectoryInUse(home.getState(), reserved)).isTrue();
+    home.create("orders");
+    finishRestores(home);
+
+    assertThat(getFailure(home)).contains("exists");
+    assertThat(home.getIndex("orders").getSourceUuid()).isZero();
+    assertThat(GarbageRules.isDirectoryInUse(home.getState(), reserved)).isFalse();
+    home.advance(Restores.FAILURE_RETENTION.plusSeconds(1));
+    assertThat(Restore.listRestores(home.getState())).isEmpty();
+  }
+
+  @Test
+  void purgeEndsARestoreThatHasCopiedEverything() {
+    deleteNewIndex(home, "orders");
+    startRestore(home, "orders", "orders");
+    listTasks(home).forEach(task -> copyCommit(home, task));
+    execute(home, SnapshotCommand.newBuilder().setPurgeSnapshot("orders"));
+    home.advance(Duration.ofSeconds(1));
+
+    assertThat(getFailure(home)).contains("purged");
+    assertThat(home.getIndex("orders")).isNull();
+  }
+
+  @Test
+  void failoverEndsARestoreAndLeavesAnUnfinishedSnapshotPartial() {
+    east.follow(home, "*");
+    deleteNewIndex(home, "orders");
+    startRestore(home, "orders", "orders");
+    home.create("late");
+    home.deleteIndex("late");
+    east.mirror(home);
+    promoteEastAndMerge();
+    finishRestores(home);
+
+    assertThat(getFailure(home)).contains("follower cluster");
+    assertThat(getSnapshotState(home, "late")).isEqualTo(DeletedSnapshot.State.PARTIAL);
+    home.promote(3);
+    assertThatThrownBy(() -> startRestore(home, "late", "late"))
+        .hasMessageContaining("set [partial]");
+  }
+
+  @Test
+  void restoredIndexIsNeverMergedByName() {
+    east.follow(home, "*");
+    deleteNewIndex(home, "orders");
+    east.mirror(home);
+    startRestore(home, "orders", "archive");
+    finishRestores(home);
+    long restoredUuid = home.getIndex("archive").getUuid();
+    east.promote(2);
+    east.create("archive");
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getState().indices().get(restoredUuid).getName())
+        .startsWith("archive-recovered-");
+    assertThat(east.getIndex("archive").getMergedUuidsList()).isEmpty();
+  }
+
+  @Test
+  void snapshotOfAnIndexThatHasReturnedIsARootOfItsDirectory() {
+    deleteNewIndex(home, "orders");
+    DetachedIndex deleted =
+        DeletedSnapshot.resolveName(home.getState(), "orders").indices().getFirst();
+    ObjectKey kept = ObjectKey.parse(deleted.getShards(0).getCommit().getManifestKey());
+    var unused = new ObjectKey(kept.directory(), kept.generation() + 1, HASH);
+    var current = new ObjectKey(kept.directory(), kept.generation() + 2, HASH);
+    ShardPlacement placement =
+        ShardPlacement.newBuilder()
+            .setKey(new ShardId(deleted.getIndex().getUuid(), 0).toKey())
+            .setCommit(StoredCommit.newBuilder().setManifestKey(current.toString()))
+            .build();
+
+    assertThat(
+            GarbageRules.listGarbage(
+                home.getState(),
+                placement,
+                List.of(kept, unused, current),
+                _ -> List.<ObjectKey>of()))
+        .containsExactly(unused);
+  }
+
+  private static void deleteNewIndex(ControllerFixture cluster, String name) {
+    cluster.create(name);
+    cluster.deleteIndex(name);
+    storeFinalCommits(cluster);
+  }
+
+  private static void deleteStream(ControllerFixture cluster, String name) {
+    cluster.execute(Command.newBuilder().setDeleteStream(name));
+    storeFinalCommits(cluster);
+  }
+
+  private static void storeFinalCommits(ControllerFixture cluster) {
+    ClusterState state = cluster.getState();
+    for (String node : state.nodes().keySet()) {
+      for (ShardPlacement shard : DeletedSnapshot.listDueUploads(state, node)) {
+        var key =
+            new ObjectKey(
+                ObjectKey.formatShardDirectory(state.cluster(), ShardId.fromKey(shard.getKey())),
+                state.version(),
+                HASH);
+        cluster.report(
+            shard,
+            ShardReport.newBuilder()
+                .setCommit(StoredCommit.newBuilder().setManifestKey(key.toString()).setEnd(END)));
+        execute(cluster, DeletedSnapshot.createFinalReport(shard, END));
+      }
+    }
+    cluster.advance(Duration.ofSeconds(1));
+  }
+
+  private void startRestore(ControllerFixture cluster, String snapshot, String target) {
+    execute(
+        cluster,
+        SnapshotCommand.newBuilder()
+            .setStartRestore(
+                StartRestore.newBuilder()
+                    .setId(++lastRestoreId)
+                    .setSnapshot(snapshot)
+                    .setTarget(target)
+                    .setIncludesAliases(true)));
+  }
+
+  private static List<Restore.CopyTask> listTasks(ControllerFixture cluster) {
+    ClusterState state = cluster.getState();
+    return state.nodes().keySet().stream()
+        .flatMap(node -> Restore.listTasks(state, node).stream())
+        .toList();
+  }
+
+  private static void copyCommit(ControllerFixture cluster, Restore.CopyTask task) {
+    execute(cluster, task.createReport(task.createKey(HASH)));
+  }
+
+  private static void finishRestores(ControllerFixture cluster) {
+    listTasks(cluster).forEach(task -> copyCommit(cluster, task));
+    cluster.advance(Duration.ofSeconds(1));
+    cluster.getState();
+  }
+
+  private static String getFailure(ControllerFixture cluster) {
+    return Restore.listRestores(cluster.getState()).values().iterator().next().getFailure();
+  }
+
+  private static DeletedSnapshot.State getSnapshotState(ControllerFixture cluster, String name) {
+    return DeletedSnapshot.resolveName(cluster.getState(), name).getState(cluster.getState());
+  }
+
+  private static void execute(ControllerFixture cluster, SnapshotCommand.Builder command) {
+    cluster.getState();
+    cluster.execute(Command.newBuilder().setSnapshot(command));
+  }
+}

@@ -1,0 +1,177 @@
+package dev.convoy.server.api.admin;
+
+import static dev.convoy.server.api.admin.RepositoryRequests.createCommand;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Json;
+import dev.convoy.model.NameExpression;
+import dev.convoy.model.proto.SnapshotCommand;
+import dev.convoy.model.proto.SnapshotRemoval;
+import dev.convoy.model.proto.SnapshotRepository;
+import dev.convoy.protocol.snapshot.Repositories;
+import dev.convoy.server.api.catalog.CatalogEndpoints;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.snapshot.RepositoryReader;
+import dev.convoy.server.snapshot.SnapshotBodies;
+import dev.convoy.server.snapshot.SnapshotViews;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Snapshot repositories, and the policies that take snapshots. */
+final class RepositoryEndpoints {
+  private static final String REPOSITORY_PATH = "/_snapshot/{repository}";
+  private static final String POLICY_PATH = "/_slm/policy/{policy}";
+
+  private final MetadataService metadata;
+  private final RepositoryRequests requests;
+
+  RepositoryEndpoints(MetadataService metadata, RepositoryRequests requests) {
+    this.metadata = metadata;
+    this.requests = requests;
+  }
+
+  void registerRoutes(Router router) {
+    Set<String> parameters = CatalogEndpoints.TIMEOUT_PARAMETERS;
+    router.addWithBody(
+        "PUT|POST",
+        REPOSITORY_PATH,
+        Privilege.ADMIN,
+        Route.addParameters(parameters, "verify"),
+        this::putRepository);
+    router.addSynchronous(
+        "GET", "/_snapshot|" + REPOSITORY_PATH, Privilege.ADMIN, parameters, this::getRepositories);
+    router.add(
+        "DELETE",
+        REPOSITORY_PATH,
+        Privilege.ADMIN,
+        parameters,
+        request ->
+            submitCommand(
+                SnapshotCommand.newBuilder()
+                    .setDeleteRepository(request.getParameter("repository"))));
+    router.add(
+        "POST",
+        REPOSITORY_PATH + "/_cleanup",
+        Privilege.ADMIN,
+        parameters,
+        request ->
+            requests.runRemoval(
+                request,
+                requests.getRepository(request),
+                SnapshotRemoval.newBuilder().setScansAll(true)));
+    router.addSynchronous(
+        "GET",
+        "/_snapshot/_status|" + REPOSITORY_PATH + "/_status",
+        Privilege.ADMIN,
+        parameters,
+        this::getRunningSnapshots);
+    router.addWithBody(
+        "PUT",
+        POLICY_PATH,
+        Privilege.ADMIN,
+        parameters,
+        request ->
+            submitCommand(
+                SnapshotCommand.newBuilder()
+                    .setPutPolicy(
+                        SnapshotBodies.parsePolicy(
+                            request.getParameter("policy"), request.parseBody()))));
+    router.addSynchronous(
+        "GET", "/_slm/policy|" + POLICY_PATH, Privilege.ADMIN, parameters, this::getPolicies);
+    router.add(
+        "DELETE",
+        POLICY_PATH,
+        Privilege.ADMIN,
+        parameters,
+        request ->
+            submitCommand(
+                SnapshotCommand.newBuilder().setDeletePolicy(request.getParameter("policy"))));
+    router.add(
+        "PUT|POST", POLICY_PATH + "/_execute", Privilege.ADMIN, parameters, this::executePolicy);
+  }
+
+  private CompletableFuture<RestResponse> putRepository(RestRequest request) {
+    SnapshotRepository repository =
+        SnapshotRepository.newBuilder()
+            .setName(request.getParameter("repository"))
+            .setLocation(SnapshotBodies.parseLocation(request.parseBody()))
+            .build();
+    CompletableFuture<?> verification =
+        request.getBoolean("verify", true)
+            ? requests.readRepository(repository, RepositoryReader::listSnapshots)
+            : CompletableFuture.completedFuture(false);
+    return verification.thenCompose(
+        _ -> submitCommand(SnapshotCommand.newBuilder().setPutRepository(repository)));
+  }
+
+  private RestResponse getRepositories(RestRequest request) {
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    selectRepositories(request)
+        .forEach(
+            repository ->
+                response.set(repository.getName(), SnapshotViews.describeRepository(repository)));
+    return RestResponse.ofJson(response);
+  }
+
+  private RestResponse getRunningSnapshots(RestRequest request) {
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    ArrayNode entries = response.putArray("snapshots");
+    selectRepositories(request).stream()
+        .filter(repository -> repository.getOperation().hasCreation())
+        .forEach(repository -> entries.add(SnapshotViews.describeCreation(repository)));
+    return RestResponse.ofJson(response);
+  }
+
+  private RestResponse getPolicies(RestRequest request) {
+    ClusterState state = metadata.getState();
+    NameExpression names = NameExpression.parse(request.getParameter("policy", "*"));
+    names.listConcreteNames().forEach(name -> Repositories.getRepositoryOfPolicy(state, name));
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    for (SnapshotRepository repository : state.repositories().values()) {
+      repository
+          .getPoliciesMap()
+          .forEach(
+              (name, policy) -> {
+                if (names.selects(name)) {
+                  response.set(name, SnapshotViews.describePolicy(state, policy));
+                }
+              });
+    }
+    return RestResponse.ofJson(response);
+  }
+
+  private CompletableFuture<RestResponse> executePolicy(RestRequest request) {
+    String policy = request.getParameter("policy");
+    return requests
+        .startOperation(
+            RepositoryRequests.describeOperation(
+                    Repositories.getRepositoryOfPolicy(metadata.getState(), policy))
+                .setPolicy(policy)
+                .build())
+        .thenApply(
+            result ->
+                RestResponse.ofJson(
+                    Json.MAPPER.createObjectNode().put("snapshot_name", result.getSnapshot())));
+  }
+
+  private List<SnapshotRepository> selectRepositories(RestRequest request) {
+    ClusterState state = metadata.getState();
+    NameExpression names = NameExpression.parse(request.getParameter("repository", "*"));
+    names.listConcreteNames().forEach(name -> Repositories.getRepository(state, name));
+    return state.repositories().values().stream()
+        .filter(repository -> names.selects(repository.getName()))
+        .toList();
+  }
+
+  private CompletableFuture<RestResponse> submitCommand(SnapshotCommand.Builder command) {
+    return CatalogEndpoints.submitCommands(metadata, List.of(createCommand(command)));
+  }
+}

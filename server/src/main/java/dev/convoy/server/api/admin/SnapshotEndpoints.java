@@ -1,0 +1,287 @@
+package dev.convoy.server.api.admin;
+
+import static dev.convoy.server.api.admin.RepositoryRequests.createCommand;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.Json;
+import dev.convoy.model.NameExpression;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.RepositoryOperation;
+import dev.convoy.model.proto.SnapshotCommand;
+import dev.convoy.model.proto.SnapshotCreation;
+import dev.convoy.model.proto.SnapshotEntry;
+import dev.convoy.model.proto.SnapshotRemoval;
+import dev.convoy.model.proto.SnapshotRepository;
+import dev.convoy.model.proto.StartOperation;
+import dev.convoy.protocol.controller.settings.ClusterSettings;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import dev.convoy.protocol.snapshot.RepositoryRules;
+import dev.convoy.protocol.snapshot.StoredSnapshot;
+import dev.convoy.server.api.catalog.CatalogEndpoints;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.snapshot.RepositoryReader;
+import dev.convoy.server.snapshot.SnapshotBodies;
+import dev.convoy.server.snapshot.SnapshotViews;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Creates, lists and deletes snapshots, in a repository or of deleted indices. */
+final class SnapshotEndpoints {
+  static final String PATH = "/_snapshot/{repository}/{snapshot}";
+
+  private final MetadataService metadata;
+  private final RepositoryRequests requests;
+
+  SnapshotEndpoints(MetadataService metadata, RepositoryRequests requests) {
+    this.metadata = metadata;
+    this.requests = requests;
+  }
+
+  void registerRoutes(Router router) {
+    Set<String> parameters = CatalogEndpoints.TIMEOUT_PARAMETERS;
+    router.addWithBody(
+        "PUT|POST",
+        PATH,
+        Privilege.ADMIN,
+        Route.addParameters(parameters, "wait_for_completion"),
+        this::createSnapshot);
+    router.add(
+        "GET",
+        PATH + "|" + PATH + "/_status",
+        Privilege.ADMIN,
+        Route.addParameters(parameters, "index_names"),
+        request ->
+            namesDeletedIndices(request) ? getDeletedSnapshots(request) : getSnapshots(request));
+    router.add("DELETE", PATH, Privilege.ADMIN, parameters, this::deleteSnapshots);
+  }
+
+  static boolean namesDeletedIndices(RestRequest request) {
+    return request.getParameter("repository").equals(DeletedSnapshot.REPOSITORY);
+  }
+
+  /** Two clusters can use one name, so a snapshot is also selected by its UUID. */
+  static List<SnapshotEntry> selectEntries(RestRequest request, List<SnapshotEntry> entries) {
+    return selectByName(
+        request, entries, entry -> List.of(entry.getName(), ShardId.formatUuid(entry.getId())));
+  }
+
+  private CompletableFuture<RestResponse> createSnapshot(RestRequest request) {
+    SnapshotRepository repository = requests.getRepository(request);
+    SnapshotCreation creation =
+        SnapshotBodies.parseCreation(request.getParameter("snapshot"), request.parseBody());
+    boolean waitsForCompletion = request.getBoolean("wait_for_completion", false);
+    var _ = request.getDuration("timeout", RepositoryRequests.COMPLETION_TIMEOUT);
+    StartOperation operation =
+        RepositoryRequests.describeOperation(repository).setCreation(creation).build();
+    CompletableFuture<CommandResult> start =
+        requests
+            .readRepository(
+                repository,
+                reader -> {
+                  RepositoryRules.checkNameIsFree(creation.getName(), reader.listSnapshots());
+                  return StoredSnapshot.selectIndices(metadata.getState(), creation);
+                })
+            .thenCompose(_ -> requests.startOperation(operation));
+    if (!waitsForCompletion) {
+      return start.thenApply(
+          _ -> RestResponse.ofJson(Json.MAPPER.createObjectNode().put("accepted", true)));
+    }
+    return start
+        .thenCompose(
+            _ ->
+                requests.waitForOperation(
+                    request, repository.getName(), operation.getId(), /* failsIfAbandoned= */ true))
+        .thenCompose(
+            _ ->
+                requests.readRepository(
+                    repository,
+                    reader -> {
+                      SnapshotEntry created =
+                          reader.listSnapshots().stream()
+                              .filter(entry -> entry.getId() == operation.getId())
+                              .findAny()
+                              .orElseThrow(() -> createMissingError(request, creation.getName()));
+                      return RestResponse.ofJson(
+                          Json.MAPPER
+                              .createObjectNode()
+                              .set(
+                                  "snapshot",
+                                  SnapshotViews.describeSnapshot(
+                                      repository.getName(),
+                                      created,
+                                      reader.readSnapshot(created))));
+                    }));
+  }
+
+  private CompletableFuture<RestResponse> getSnapshots(RestRequest request) {
+    SnapshotRepository repository = requests.getRepository(request);
+    boolean listsIndices = request.getBoolean("index_names", true);
+    return requests.readRepository(
+        repository,
+        reader -> {
+          List<SnapshotEntry> selected =
+              selectEntries(request, listWithRunning(repository, reader));
+          return formatList(
+              request,
+              selected.stream()
+                  .map(
+                      entry ->
+                          entry.getRootKey().isEmpty()
+                              ? SnapshotViews.describeCreation(repository)
+                              : describeStored(repository, entry, listsIndices ? reader : null)));
+        });
+  }
+
+  /** A snapshot that cannot be read is listed with the reason, so that it can be deleted. */
+  private static ObjectNode describeStored(
+      SnapshotRepository repository, SnapshotEntry entry, @Nullable RepositoryReader reader) {
+    try {
+      return SnapshotViews.describeSnapshot(
+          repository.getName(), entry, reader == null ? null : reader.readSnapshot(entry));
+    } catch (IOException | CorruptDataException failure) {
+      return SnapshotViews.describeSnapshot(repository.getName(), entry, null)
+          .put("reason", "cannot be read: " + failure.getMessage());
+    }
+  }
+
+  private CompletableFuture<RestResponse> getDeletedSnapshots(RestRequest request) {
+    ClusterState state = metadata.getState();
+    return requests.runBlocking(
+        () ->
+            formatList(
+                request,
+                selectDeleted(state, request).stream()
+                    .map(snapshot -> SnapshotViews.describeSnapshot(state, snapshot))));
+  }
+
+  private CompletableFuture<RestResponse> deleteSnapshots(RestRequest request) {
+    ClusterState state = metadata.getState();
+    if (!ClusterSettings.isWildcardDeletionAllowed(state.cluster())
+        && NameExpression.parse(request.getParameter("snapshot")).selectsByWildcard()) {
+      throw ConvoyException.illegalArgument(
+          "Wildcard expressions or all snapshots are not allowed while [action.destructive_requires_name] is true");
+    }
+    if (namesDeletedIndices(request)) {
+      return CatalogEndpoints.submitCommands(
+          metadata,
+          selectDeleted(state, request).stream()
+              .map(
+                  snapshot ->
+                      createCommand(
+                          SnapshotCommand.newBuilder().setPurgeSnapshot(snapshot.getName())))
+              .toList());
+    }
+    SnapshotRepository repository = requests.getRepository(request);
+    return requests
+        .readRepository(
+            repository, reader -> selectEntries(request, listWithRunning(repository, reader)))
+        .thenCompose(
+            entries -> {
+              SnapshotRemoval.Builder removal = SnapshotRemoval.newBuilder();
+              for (SnapshotEntry entry : entries) {
+                if (!entry.getRootKey().isEmpty()
+                    && !entry
+                        .getRootKey()
+                        .startsWith(RepositoryRules.formatWriterDirectory(state.cluster()))) {
+                  throw ConvoyException.illegalArgument(
+                      "only the cluster that took snapshot [%s] can delete it. If that cluster [%s] is gone, delete all its objects under [%s]"
+                          .formatted(
+                              entry.getName(),
+                              entry.getClusterName(),
+                              RepositoryRules.formatPrefix(repository.getLocation())
+                                  + entry
+                                      .getRootKey()
+                                      .substring(0, entry.getRootKey().indexOf('/') + 1)));
+                }
+                removal.addSnapshotIds(entry.getId());
+              }
+              return requests.runRemoval(request, repository, removal);
+            });
+  }
+
+  /** The entry of a running snapshot has no root. */
+  private static List<SnapshotEntry> listWithRunning(
+      SnapshotRepository repository, RepositoryReader reader) throws IOException {
+    List<SnapshotEntry> entries = new ArrayList<>(reader.listSnapshots());
+    RepositoryOperation operation = repository.getOperation();
+    if (operation.hasCreation()) {
+      entries.removeIf(entry -> entry.getId() == operation.getId());
+      entries.add(
+          SnapshotEntry.newBuilder()
+              .setId(operation.getId())
+              .setName(operation.getCreation().getName())
+              .build());
+    }
+    return entries;
+  }
+
+  /** A name selects a snapshot, or every snapshot of the stream or index that had this name. */
+  private static List<DeletedSnapshot> selectDeleted(ClusterState state, RestRequest request) {
+    List<DeletedSnapshot> snapshots =
+        DeletedSnapshot.listSnapshots(state).values().stream()
+            .sorted(
+                Comparator.comparingLong(
+                    snapshot -> snapshot.indices().getFirst().getRunningMillis()))
+            .toList();
+    return selectByName(
+        request, snapshots, snapshot -> List.of(snapshot.getName(), snapshot.getDeletedName()));
+  }
+
+  /** A wildcard applies only to a snapshot's first name. */
+  private static <T> List<T> selectByName(
+      RestRequest request, List<T> snapshots, Function<T, List<String>> listNames) {
+    NameExpression expression = NameExpression.parse(request.getParameter("snapshot"));
+    List<String> concreteNames = expression.listConcreteNames();
+    List<T> selected =
+        snapshots.stream()
+            .filter(
+                snapshot ->
+                    expression.selects(listNames.apply(snapshot).getFirst())
+                        || !Collections.disjoint(concreteNames, listNames.apply(snapshot)))
+            .toList();
+    for (String name : concreteNames) {
+      if (selected.stream().noneMatch(snapshot -> listNames.apply(snapshot).contains(name))) {
+        throw createMissingError(request, name);
+      }
+    }
+    return selected;
+  }
+
+  private static ConvoyException createMissingError(RestRequest request, String name) {
+    return namesDeletedIndices(request)
+        ? DeletedSnapshot.createMissingError(name)
+        : new ConvoyException(
+            ErrorCode.SNAPSHOT_MISSING,
+            "[%s:%s] is missing".formatted(request.getParameter("repository"), name));
+  }
+
+  private static RestResponse formatList(RestRequest request, Stream<ObjectNode> views) {
+    return RestResponse.generateJson(
+        request,
+        json -> {
+          json.writeStartObject();
+          json.writeArrayPropertyStart("snapshots");
+          views.forEach(json::writePOJO);
+          json.writeEndArray();
+          json.writeEndObject();
+        });
+  }
+}

@@ -1,0 +1,173 @@
+package dev.convoy.server.api.write;
+
+import dev.convoy.index.search.common.Options;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.Quantities;
+import dev.convoy.model.WriteItem;
+import dev.convoy.protocol.write.TargetRequirement;
+import dev.convoy.server.write.WriteOptions;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** The content of one action line, as far as it could be read. */
+final class BulkAction {
+  static final Map<String, WriteItem.Type> TYPES_BY_NAME =
+      Map.of(
+          "create", WriteItem.Type.CREATE,
+          "index", WriteItem.Type.INDEX,
+          "update", WriteItem.Type.UPDATE,
+          "delete", WriteItem.Type.DELETE);
+
+  /** Far above any valid line. The parser keeps every key to detect duplicates. */
+  private static final int MAX_LINE_BYTES = 16 << 10;
+
+  /** Null if the line does not even start like an action. */
+  WriteItem.@Nullable Type type;
+
+  /** The line's only key if it is valid JSON and that key's value is an object, or else null. */
+  @Nullable String name;
+
+  @Nullable String target;
+  @Nullable String id;
+  long ifSeqNo = WriteItem.UNCONDITIONAL;
+  long ifPrimaryTerm = WriteItem.UNCONDITIONAL;
+  Map<TargetRequirement, Boolean> requirements = Map.of();
+
+  /** Why the line is invalid, or null. */
+  @Nullable String problem;
+
+  private boolean hasInvalidParameter;
+
+  /** Parses any action line. {@link PlainActionScanner} is faster on the usual ones. */
+  static BulkAction parse(byte[] body, int start, int end) {
+    var action = new BulkAction();
+    try (JsonParser parser = Json.MAPPER.createParser(body, start, end - start)) {
+      String firstKey = parser.nextToken() == JsonToken.START_OBJECT ? parser.nextName() : null;
+      action.type = firstKey == null ? null : TYPES_BY_NAME.get(firstKey);
+      if (end - start > MAX_LINE_BYTES) {
+        action.problem = "it is longer than " + MAX_LINE_BYTES + " bytes";
+        return action;
+      }
+      if (firstKey != null && parser.nextToken() == JsonToken.START_OBJECT) {
+        action.readParameters(parser);
+        if (skipAttemptCount(parser) == JsonToken.END_OBJECT) {
+          if (parser.nextToken() != null) {
+            action.problem = "more content follows the action; end each line with a line feed";
+            return action;
+          }
+          action.name = firstKey;
+        }
+      }
+      if (!action.isWellFormed()) {
+        action.problem = "expected one of [create, delete, index, update] with an object as value";
+      }
+    } catch (JacksonException malformed) {
+      action.problem = Json.describeError(malformed);
+    }
+    return action;
+  }
+
+  /** Returns whether a line is no JSON value, or an action apart from its name. */
+  static boolean mayBeMalformedAction(byte[] body, int start, int end) {
+    try (JsonParser parser = Json.MAPPER.createParser(body, start, end - start)) {
+      parser.nextToken();
+      parser.skipChildren();
+      BulkAction action = parse(body, start, end);
+      return parser.nextToken() != null
+          || (action.name != null && !action.name.equals("doc") && !action.hasInvalidParameter);
+    } catch (JacksonException malformed) {
+      return true;
+    }
+  }
+
+  /** Returns whether the line has the shape of a known action. Its parameters may be invalid. */
+  boolean isWellFormed() {
+    return type != null && name != null;
+  }
+
+  /** Returns the next token, after the retry counter that winston puts beside an action. */
+  private static JsonToken skipAttemptCount(JsonParser parser) {
+    return "attempts".equals(parser.nextName()) && parser.nextToken() == JsonToken.VALUE_NUMBER_INT
+        ? parser.nextToken()
+        : parser.currentToken();
+  }
+
+  private void readParameters(JsonParser parser) {
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      parser.nextToken();
+      try {
+        readParameter(key, parser);
+      } catch (ConvoyException invalid) {
+        problem = Objects.requireNonNullElse(problem, invalid.getReason());
+        hasInvalidParameter = true;
+      }
+      parser.skipChildren();
+    }
+  }
+
+  private void readParameter(String key, JsonParser parser) {
+    // Logstash spells an absent parameter as null.
+    if (parser.hasToken(JsonToken.VALUE_NULL)) {
+      return;
+    }
+    if (key.equals("dynamic_templates") && parser.isExpectedStartObjectToken()) {
+      if (!parser.readValueAsTree().propertyNames().isEmpty()) {
+        throw ConvoyException.illegalArgument("parameter [dynamic_templates] must be empty");
+      }
+      return;
+    }
+    if (parser.currentToken().isStructStart()) {
+      throw ConvoyException.illegalArgument("parameter [" + key + "] must be a simple value");
+    }
+    // The token's text keeps a number as written, so that the ids 7.1 and 7.10 differ.
+    String text = parser.getString();
+    switch (key) {
+      case "_index" -> target = text;
+      case "_id" -> id = text;
+      case "if_seq_no" -> ifSeqNo = parseCondition(key, text);
+      case "if_primary_term" -> ifPrimaryTerm = parseCondition(key, text);
+      case "version" -> checkVersion(type, text);
+      case "op_type" -> readOperationType(text);
+      case "require_alias" -> setRequirement(TargetRequirement.ALIAS, text);
+      case "require_data_stream" -> setRequirement(TargetRequirement.DATA_STREAM, text);
+      default -> WriteOptions.checkNeutral(key, text);
+    }
+  }
+
+  /** pino turns an {@code index} action into a create this way. */
+  private void readOperationType(String text) {
+    WriteItem.Type requestedType = TYPES_BY_NAME.get(text);
+    if (type == WriteItem.Type.INDEX && requestedType == WriteItem.Type.CREATE) {
+      type = requestedType;
+    } else if (requestedType != type) {
+      throw ConvoyException.illegalArgument(
+          "parameter [op_type] with value [%s] contradicts the action".formatted(text));
+    }
+  }
+
+  private void setRequirement(TargetRequirement requirement, String text) {
+    requirements = new HashMap<>(requirements);
+    requirements.put(requirement, Options.parseBoolean(requirement.getParameterName(), text));
+  }
+
+  /**
+   * The high-level Java clients send a create with the version -4, which stands for no document.
+   */
+  static void checkVersion(WriteItem.@Nullable Type type, @Nullable String text) {
+    if (text != null && !(type == WriteItem.Type.CREATE && text.equals("-4"))) {
+      throw ConvoyException.illegalArgument(
+          "parameter [version] is not supported; use [if_seq_no] and [if_primary_term]");
+    }
+  }
+
+  /** Parses {@code if_seq_no} or {@code if_primary_term}. */
+  static long parseCondition(String name, @Nullable String text) {
+    return text == null ? WriteItem.UNCONDITIONAL : Quantities.parseCount(name, text);
+  }
+}

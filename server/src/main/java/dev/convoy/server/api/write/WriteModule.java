@@ -1,0 +1,69 @@
+package dev.convoy.server.api.write;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.write.TimeRangeReporter;
+import dev.convoy.server.write.WriteCoordinator;
+import dev.convoy.server.write.WriteForwarder;
+import dev.convoy.transport.Transport;
+import java.io.Closeable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Wires the write path of a node. */
+public final class WriteModule implements Closeable {
+  private final WriteCoordinator coordinator;
+  private final LeaderForwarder forwarder;
+  private final WriteEndpoints endpoints;
+  private final TimeRangeReporter reporter;
+
+  /** {@code refresher} completes once the copies in this cluster have reached a checkpoint. */
+  public WriteModule(
+      String nodeName,
+      Transport transport,
+      MetadataService metadata,
+      ShardService shards,
+      Function<CheckpointToken, CompletableFuture<?>> refresher,
+      HeapBudgets budgets,
+      NodeExecutors executors) {
+    var sender = new WriteForwarder(nodeName, transport, shards::write, budgets.forwardedWrites);
+    coordinator = new WriteCoordinator(nodeName, metadata, sender, budgets, executors);
+    forwarder =
+        new LeaderForwarder(
+            coordinator, metadata, transport, refresher, budgets.writeItems, executors);
+    endpoints = new WriteEndpoints(coordinator, forwarder, budgets);
+    reporter = new TimeRangeReporter(nodeName, metadata, shards, executors);
+  }
+
+  /** Returns the writer for this cluster's own work, which never leaves the cluster. */
+  public WriteCoordinator getCoordinator() {
+    return coordinator;
+  }
+
+  /** Returns the writer for clients' requests. */
+  public LeaderForwarder getForwarder() {
+    return forwarder;
+  }
+
+  public void registerRoutes(Router router) {
+    endpoints.registerRoutes(router);
+  }
+
+  public void registerMetrics(MonitorRegistry monitor) {
+    endpoints.registerMetrics(monitor);
+    coordinator.registerMetrics(monitor);
+    monitor.addCounter("convoy.write.forwarded.items", forwarder::getForwardedItemCount);
+    monitor.addGauge("convoy.unfinished.generations", reporter::getUnfinishedCount);
+  }
+
+  @Override
+  public void close() {
+    reporter.close();
+    coordinator.close();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.convoy.server.metadata.leader;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.proto.MessagePart;
+import dev.convoy.server.metadata.client.MessageParts;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Holds large responses while their readers fetch the {@link MessageParts}. A message's id is
+ * unguessable, so only the reader of its first part can request the others. Thread-safe.
+ */
+final class PartCache {
+  private static final int MAX_MESSAGES = 8;
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Least recently used first. */
+  private final LinkedHashMap<Long, CachedMessage> messages = new LinkedHashMap<>();
+
+  private record CachedMessage(List<ByteString> parts, long usedAtNanos) {}
+
+  /** Makes {@code parts} available and returns the first. */
+  synchronized byte[] publishParts(List<ByteString> parts) {
+    long nowNanos = System.nanoTime();
+    messages.values().removeIf(message -> nowNanos - message.usedAtNanos() > IDLE_TIMEOUT_NANOS);
+    if (parts.size() > 1) {
+      messages.putLast(
+          MessageParts.parsePart(parts.getFirst()).getMessageId(),
+          new CachedMessage(parts, nowNanos));
+    }
+    if (messages.size() > MAX_MESSAGES) {
+      messages.pollFirstEntry();
+    }
+    return parts.getFirst().toByteArray();
+  }
+
+  /** Returns the requested part, or throws a 503, after which the reader starts again. */
+  synchronized byte[] getPart(MessagePart request) {
+    CachedMessage message = messages.get(request.getMessageId());
+    if (message == null
+        || Integer.compareUnsigned(request.getPartIndex(), message.parts().size()) >= 0) {
+      throw new ConvoyException(
+          ErrorCode.CATALOG_NOT_READY,
+          "part %d of the metadata response has expired".formatted(request.getPartIndex()));
+    }
+    messages.putLast(request.getMessageId(), new CachedMessage(message.parts(), System.nanoTime()));
+    return message.parts().get(request.getPartIndex()).toByteArray();
+  }
+}

@@ -1,0 +1,207 @@
+package dev.convoy.server.read.coordinator;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.read.local.LocalReader;
+import dev.convoy.server.read.local.NodeRequest;
+import dev.convoy.server.read.local.PinRead;
+import dev.convoy.server.read.local.Preference;
+import dev.convoy.server.read.local.ReadExecutor;
+import dev.convoy.server.read.local.ReadOutcome;
+import dev.convoy.server.read.local.ShardFailure;
+import dev.convoy.server.read.local.ShardSet;
+import dev.convoy.server.read.local.ShardTarget;
+import dev.convoy.transport.TransportException;
+import io.netty.util.Timeout;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Reads each shard from one copy, with one request per node. Shards that a node cannot serve fail
+ * over to other copies. If a node is slow, its shards are also read from other copies, and the
+ * first complete outcome wins.
+ */
+public record ReadDispatcher(
+    CopySelector selector,
+    LocalReader localReader,
+    RemoteReader remoteReader,
+    ReadExecutor executor) {
+  private static final long FIRST_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** If two copies are slow, the search itself is probably expensive. */
+  private static final long LATER_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Fails only if the request itself is invalid. */
+  <R> CompletableFuture<ReadOutcome<R>> dispatch(
+      ClusterState state, NodeRequest<R> request, Preference preference, SearchBudget budget) {
+    return dispatch(new Attempt(state, preference, budget, Set.of(), false), request);
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> dispatch(Attempt attempt, NodeRequest<R> request) {
+    Map<String, NodeRequest<R>> requestsByNode = new HashMap<>();
+    Function<String, NodeRequest<R>> emptyRequest =
+        _ -> request.withShards(new ArrayList<>(), new ArrayList<>());
+    List<ShardFailure> unassigned = new ArrayList<>();
+    String localNode = localReader.nodeName();
+    NodeInfo self = attempt.state.nodes().get(localNode);
+    // Looking up placements would take a tenth of a search over many generations.
+    boolean prefersLocal =
+        attempt.preference.prefersLocalCopy()
+            && attempt.triedNodes.isEmpty()
+            && self != null
+            && self.getAlive();
+    List<ShardTarget> targets = new ArrayList<>(request.targets());
+    Map<Set<String>, String> nodesByHolders = new HashMap<>();
+    for (ShardSet set : request.sets()) {
+      String node =
+          prefersLocal && set.holders.contains(localNode)
+              ? localNode
+              : selector.selectNode(
+                  attempt.state, set, attempt.preference, attempt.triedNodes, nodesByHolders);
+      if (node == null) {
+        targets.addAll(set.targets);
+      } else {
+        requestsByNode.computeIfAbsent(node, emptyRequest).sets().add(set);
+      }
+    }
+    for (ShardTarget target : targets) {
+      String node =
+          prefersLocal && !target.requiresPrimary() && localReader.hasStartedCopy(target.shardId())
+              ? localNode
+              : selector.selectNode(attempt.state, target, attempt.preference, attempt.triedNodes);
+      if (node == null) {
+        var error = ConvoyException.shardUnavailable("no eligible node holds a copy");
+        unassigned.add(new ShardFailure(target, error, false));
+      } else {
+        requestsByNode.computeIfAbsent(node, emptyRequest).targets().add(target);
+      }
+    }
+    List<CompletableFuture<ReadOutcome<R>>> parts = new ArrayList<>();
+    NodeRequest<R> localRequest = requestsByNode.remove(localNode);
+    requestsByNode.forEach((node, part) -> parts.add(readRemotely(attempt, node, part)));
+    // The local read occupies this thread, so it starts after the remote requests were sent.
+    if (localRequest != null) {
+      parts.add(readLocally(attempt, localRequest));
+    }
+    if (parts.isEmpty() || !unassigned.isEmpty()) {
+      parts.add(CompletableFuture.completedFuture(ReadOutcome.ofFailures(unassigned)));
+    }
+    CompletableFuture<ReadOutcome<R>> combined = parts.removeLast();
+    for (CompletableFuture<ReadOutcome<R>> part : parts) {
+      combined = combined.thenCombine(part, ReadOutcome::combine);
+    }
+    return combined;
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> readLocally(
+      Attempt attempt, NodeRequest<R> request) {
+    return addFailover(
+        attempt, localReader.nodeName(), request, localReader.read(request, attempt.budget));
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> readRemotely(
+      Attempt attempt, String node, NodeRequest<R> request) {
+    NodeInfo nodeInfo = Objects.requireNonNull(attempt.state.nodes().get(node));
+    CompletableFuture<ReadOutcome<R>> response =
+        remoteReader.read(nodeInfo, request, attempt.budget);
+    CompletableFuture<ReadOutcome<R>> outcome = addFailover(attempt, node, request, response);
+    Runnable hedge =
+        () -> {
+          selector.recordOverdueRequest(node, response);
+          var _ =
+              dispatch(attempt.exclude(node, true), request)
+                  .thenAccept(
+                      alternative -> {
+                        if (alternative.failures().isEmpty()) {
+                          outcome.complete(alternative);
+                        }
+                      });
+        };
+    // The snapshots that a losing node pins stay until the point in time is closed or expires.
+    long delayNanos =
+        attempt.isHedge || request.read() instanceof PinRead
+            ? LATER_HEDGE_DELAY_NANOS
+            : FIRST_HEDGE_DELAY_NANOS;
+    Timeout timer = executor.scheduleCoarsely(hedge, delayNanos);
+    var _ = response.whenComplete((_, _) -> timer.cancel());
+    return outcome;
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> addFailover(
+      Attempt attempt,
+      String node,
+      NodeRequest<R> request,
+      CompletableFuture<ReadOutcome<R>> response) {
+    return response
+        // Unlike exceptionallyAsync, this switches threads only after a failure.
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.supplyAsync(
+                    () -> failAllTargets(attempt, request, failure), executor))
+        .thenCompose(
+            outcome -> {
+              if (outcome.failures().isEmpty()
+                  || attempt.budget.isCancelled()
+                  || SearchBudget.isExhaustion(outcome.failures().getFirst().error())) {
+                return CompletableFuture.completedFuture(outcome);
+              }
+              // Another read may accept a copy that is too stale for this one.
+              outcome.failures().stream()
+                  .filter(failure -> !failure.error().hasCode(ErrorCode.STALE_COPY))
+                  .forEach(
+                      failure -> selector.recordUnavailableCopy(failure.target().shardId(), node));
+              List<ShardTarget> failed =
+                  outcome.failures().stream().map(ShardFailure::target).toList();
+              return dispatch(attempt.exclude(node, false), request.withShards(failed, List.of()))
+                  .thenApply(outcome::applyFailover);
+            });
+  }
+
+  private static <R> ReadOutcome<R> failAllTargets(
+      Attempt attempt, NodeRequest<R> request, Throwable failure) {
+    ConvoyException error = RestErrors.translate(failure);
+    if (error.isInvalidRequest()) {
+      throw error;
+    }
+    // An unreachable primary is about to be replaced.
+    boolean isUnreachable = error instanceof TransportException;
+    // A copy that closed during the read is being moved, rebuilt or deleted.
+    // A node also cancels reads when any connection to their coordinator closes.
+    boolean hasClosed =
+        error.hasCode(ErrorCode.SHARD_UNAVAILABLE)
+            || (error.hasCode(ErrorCode.SEARCH_CANCELLED) && !attempt.budget.isCancelled());
+    return ReadOutcome.ofFailures(
+        request.listAllTargets().stream()
+            .map(
+                target ->
+                    new ShardFailure(
+                        target, error, hasClosed || (isUnreachable && target.requiresPrimary())))
+            .toList());
+  }
+
+  /** The context of one attempt to read some shards. */
+  private record Attempt(
+      ClusterState state,
+      Preference preference,
+      SearchBudget budget,
+      Set<String> triedNodes,
+      boolean isHedge) {
+    Attempt exclude(String node, boolean isSlow) {
+      Set<String> nodes = new HashSet<>(triedNodes);
+      nodes.add(node);
+      return new Attempt(state, preference, budget, nodes, isHedge || isSlow);
+    }
+  }
+}

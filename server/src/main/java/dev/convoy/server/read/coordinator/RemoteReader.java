@@ -1,0 +1,198 @@
+package dev.convoy.server.read.coordinator;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.WireLists;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.JsonTreeSize;
+import dev.convoy.model.MemoryAccount;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.read.local.LocalReader;
+import dev.convoy.server.read.local.NodeRequest;
+import dev.convoy.server.read.local.ReadExecutor;
+import dev.convoy.server.read.local.ReadOutcome;
+import dev.convoy.server.read.local.ReadRequirements;
+import dev.convoy.server.read.local.ShardRead;
+import dev.convoy.server.read.local.ShardSet;
+import dev.convoy.server.read.local.ShardTarget;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Both ends of a read on another node. A request is: version, read id, the read, timeout, targets,
+ * requirements, whether it may be declined, and sets. A response is a {@link ReadOutcome}, or empty
+ * if the node needs the shards of the sets.
+ */
+public record RemoteReader(
+    Transport transport,
+    LocalReader localReader,
+    ReadExecutor executor,
+    RemoteCancellation cancellation,
+    ShardSetCodec setCodec) {
+  private static final int VERSION = 2;
+
+  /** Adds the read id and the sets. */
+  private static final int CANCELLABLE_VERSION = 3;
+
+  private static final int INITIAL_BUFFER_BYTES = 1_024;
+  private static final int MAX_INLINE_RESPONSE_BYTES = 64 << 10;
+
+  /** Serves the reads that {@code parser} decodes. */
+  public void registerRead(Action action, Function<ByteReader, ShardRead<?>> parser) {
+    transport.registerRequestHandler(
+        action,
+        (peer, payload) -> {
+          ByteReader input = openRequest(action, payload);
+          long receivedNanos = System.nanoTime();
+          return cancellation.serveRead(
+              peer,
+              payload[0] == CANCELLABLE_VERSION ? input.readVarLong() : RemoteCancellation.NO_ID,
+              isCancelled ->
+                  admitRead(
+                      payload,
+                      () ->
+                          serveRead(
+                              parser.apply(input), payload[0], input, receivedNanos, isCancelled)));
+        });
+  }
+
+  /** Runs {@code handler} on a search thread for each message that {@link #sendRequest} sent. */
+  public void registerHandler(
+      Action action, Function<ByteReader, CompletableFuture<byte[]>> handler) {
+    transport.registerRequestHandler(
+        action,
+        (_, payload) -> {
+          ByteReader input = openRequest(action, payload);
+          return executor.admit(() -> handler.apply(input));
+        });
+  }
+
+  public CompletableFuture<byte[]> sendRequest(
+      NodeInfo node, Action action, Duration timeout, Consumer<ByteWriter> payloadWriter) {
+    var output = new ByteWriter(INITIAL_BUFFER_BYTES);
+    output.writeByte(VERSION);
+    payloadWriter.accept(output);
+    return transport.request(node.getTransportAddress(), action, output.toByteArray(), timeout);
+  }
+
+  /** A small response to a read that an I/O thread sent completes on the transport's I/O thread. */
+  <R> CompletableFuture<ReadOutcome<R>> read(
+      NodeInfo node, NodeRequest<R> request, SearchBudget budget) {
+    boolean isInline = request.read().isShort() && !executor.isSearchThread();
+    return sendRead(node, request, budget, false)
+        .thenCompose(
+            payload ->
+                payload.length > 0
+                    ? CompletableFuture.completedFuture(payload)
+                    : CompletableFuture.completedFuture(payload)
+                        .thenComposeAsync(_ -> sendRead(node, request, budget, true), executor))
+        .thenApply(
+            payload -> {
+              // The decoded result and the rendered response take as much again.
+              budget.reserveBytes(2L * payload.length);
+              return payload;
+            })
+        .thenCompose(
+            payload ->
+                CompletableFuture.supplyAsync(
+                    () -> ReadOutcome.readFrom(new ByteReader(payload), request.read()),
+                    isInline && payload.length <= MAX_INLINE_RESPONSE_BYTES
+                        ? Runnable::run
+                        : executor));
+  }
+
+  private CompletableFuture<byte[]> sendRead(
+      NodeInfo node, NodeRequest<?> request, SearchBudget budget, boolean includesShards) {
+    long timeoutNanos = Math.max(1, budget.getRemainingNanos());
+    var output = new ByteWriter(INITIAL_BUFFER_BYTES);
+    boolean usesNewVersion =
+        FeatureLevel.BRANCHES.isActive(localReader.metadata().getState().cluster());
+    long readId = usesNewVersion ? cancellation.allocateReadId() : RemoteCancellation.NO_ID;
+    output.writeByte(usesNewVersion ? CANCELLABLE_VERSION : VERSION);
+    if (usesNewVersion) {
+      output.writeVarLong(readId);
+    }
+    request.read().writeTo(output);
+    output.writeVarLong(timeoutNanos);
+    WireLists.writeList(
+        output,
+        usesNewVersion ? request.targets() : request.listAllTargets(),
+        ShardTarget::writeTo);
+    request.requirements().writeTo(output);
+    output.writeBoolean(request.mayBeDeclined());
+    if (usesNewVersion) {
+      ShardSetCodec.writeSets(output, request.sets(), includesShards);
+    }
+    CompletableFuture<byte[]> response =
+        transport.request(
+            node.getTransportAddress(),
+            request.read().getAction(),
+            output.toByteArray(),
+            Duration.ofNanos(timeoutNanos));
+    if (usesNewVersion) {
+      cancellation.watchRead(node, readId, budget, response);
+    }
+    return response;
+  }
+
+  private static ByteReader openRequest(Action action, byte[] payload) {
+    var input = new ByteReader(payload);
+    int version = input.readByte();
+    if (version != VERSION && version != CANCELLABLE_VERSION) {
+      throw new CorruptDataException("unknown version " + version + " of action " + action);
+    }
+    return input;
+  }
+
+  /** Reserves the payload while it waits for a thread, and then the JSON tree that it may hold. */
+  private CompletableFuture<byte[]> admitRead(
+      byte[] payload, Supplier<CompletableFuture<byte[]>> read) {
+    var memory = new MemoryAccount(executor.getBudgets().parsedBodies);
+    memory.reserve(payload.length);
+    Supplier<CompletableFuture<byte[]>> reservedRead =
+        () -> {
+          memory.reserve(JsonTreeSize.estimateBytes(payload));
+          return read.get();
+        };
+    return CompletableFuture.completedFuture(memory)
+        .thenCompose(_ -> executor.admitInline(payload.length, reservedRead))
+        .whenComplete((_, _) -> memory.close());
+  }
+
+  private <R> CompletableFuture<byte[]> serveRead(
+      ShardRead<R> read,
+      int version,
+      ByteReader input,
+      long receivedNanos,
+      BooleanSupplier isCancelled) {
+    long deadlineNanos = receivedNanos + input.readVarLong();
+    List<ShardTarget> targets = WireLists.readList(input, ShardTarget::readFrom);
+    ReadRequirements requirements = ReadRequirements.readFrom(input);
+    boolean mayBeDeclined = input.readBoolean();
+    List<ShardSet> sets = version == VERSION ? List.of() : setCodec.readSets(input);
+    if (sets == null) {
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
+    var request = new NodeRequest<>(read, targets, sets, requirements, mayBeDeclined);
+    SearchBudget budget = executor.createBudget(deadlineNanos, isCancelled);
+    return localReader
+        .read(request, budget)
+        .thenApply(
+            outcome -> {
+              var output = new ByteWriter(INITIAL_BUFFER_BYTES);
+              outcome.writeTo(output, read);
+              budget.reserveBytes(output.array().length);
+              return output.toByteArray();
+            })
+        .whenComplete((_, _) -> budget.close());
+  }
+}

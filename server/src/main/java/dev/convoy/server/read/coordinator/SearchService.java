@@ -1,0 +1,121 @@
+package dev.convoy.server.read.coordinator;
+
+import dev.convoy.index.search.FieldResolver;
+import dev.convoy.index.search.PartialResult;
+import dev.convoy.index.search.SearchRequest;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.protocol.read.Freshness;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.read.local.MappingRead;
+import dev.convoy.server.read.local.SearchRead;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import tools.jackson.core.JsonGenerator;
+
+/** Runs searches over the current or pinned snapshots of a target, and renders their responses. */
+public record SearchService(ReadCoordinator coordinator, SearchPlanner planner) {
+  /** Searches the request's target. {@code finisher} receives the merged result. */
+  public <T> CompletableFuture<T> searchTarget(
+      RestRequest request,
+      SearchRequest search,
+      Function<CompletedRead<PartialResult>, T> finisher) {
+
+    return runSearch(
+        ReadOptions.parse(request, false),
+        search,
+        state -> planner.planSearch(state, request, search),
+        finisher);
+  }
+
+  /**
+   * Returns {@code search} with its fields resolved over the mappings of the pinned snapshots, so
+   * that every page has the same sort values. Below {@link FeatureLevel#SAFETY_RULES} some nodes
+   * cannot report those, and the catalog's are used.
+   */
+  public CompletableFuture<SearchRequest> resolveSearch(PinnedTarget target, SearchRequest search) {
+    ClusterState state = coordinator.metadata().getState();
+    if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
+      target.pointInTime().checkAccess(state, target.request());
+      Set<ShardId> shardIds = target.pointInTime().nodesByShard().keySet();
+      return CompletableFuture.completedFuture(
+          search.targetFields() != null
+              ? search
+              : SearchRead.create(search, state, FieldResolver.listIndices(state, shardIds))
+                  .request());
+    }
+    ReadOptions options = target.parseOptions();
+    return coordinator.read(
+        options,
+        current -> new ReadCoordinator.Plan<>(new MappingRead(), target.listShards(current)),
+        read -> {
+          read.checkFailures(options);
+          return FieldResolver.resolveFields(
+              SearchRead.addAliases(search, read.state()),
+              MappingRead.listNewestFirst(read.results()));
+        });
+  }
+
+  /** Like {@link #searchTarget}, for pinned snapshots and a result of {@link #resolveSearch}. */
+  public <T> CompletableFuture<T> searchPinnedTarget(
+      PinnedTarget target,
+      SearchRequest resolved,
+      Function<CompletedRead<PartialResult>, T> finisher) {
+    // Only a pin records when the snapshots were taken.
+    var unknownAge = new Freshness(Freshness.UNBOUNDED, false, false);
+    return runSearch(
+        target.parseOptions(),
+        resolved,
+        state -> new ReadCoordinator.Plan<>(new SearchRead(resolved), target.listShards(state)),
+        read -> finisher.apply(read.shardCount() == 0 ? read.addFreshness(unknownAge) : read));
+  }
+
+  /** Renders a search response that starts with {@code extraProperties}. */
+  public static RestResponse renderResponse(
+      RestRequest request,
+      SearchRequest search,
+      CompletedRead<PartialResult> read,
+      Map<String, Object> extraProperties) {
+    PartialResult result = read.getResult();
+    return ReadRoutes.renderObject(
+        200,
+        result.hits().estimateBytes(),
+        output -> {
+          JsonGenerator json = output.getGenerator();
+          extraProperties.forEach(json::writePOJOProperty);
+          json.writeNumberProperty("took", ReadRoutes.getElapsedMillis(request));
+          json.writeBooleanProperty("timed_out", read.hasTimedOut());
+          read.renderSummary(json);
+          result.renderHits(output, search, request.getBoolean("rest_total_hits_as_int", false));
+          result.renderAggregations(
+              output, search, read.budget(), request.getBoolean("typed_keys", false));
+        });
+  }
+
+  private <T> CompletableFuture<T> runSearch(
+      ReadOptions options,
+      SearchRequest search,
+      Function<ClusterState, ReadCoordinator.Plan<PartialResult>> planFunction,
+      Function<CompletedRead<PartialResult>, T> finisher) {
+    var resolved = new AtomicReference<>(search);
+    return coordinator.read(
+        options,
+        planFunction.andThen(
+            plan -> {
+              resolved.set(((SearchRead) plan.read()).request());
+              return plan;
+            }),
+        read -> {
+          read.checkFailures(options);
+          return finisher.apply(
+              read.withResult(
+                  PartialResult.merge(Objects.requireNonNull(resolved.get()), read.results())));
+        });
+  }
+}

@@ -1,0 +1,202 @@
+package dev.convoy.server.read.local;
+
+import dev.convoy.index.search.common.CountCache;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchResources;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timeout;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The threads that run reads. Limiting the reads in progress bounds their queue. */
+public final class ReadExecutor implements Executor, AutoCloseable {
+  public static final int MAX_ACTIVE_READS = 4_096;
+
+  /** A read that takes longer on an I/O thread starts over on a search thread. */
+  private static final long MAX_INLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private static final int MAX_INLINE_REQUEST_BYTES = 2_048;
+  private static final long MAX_BUSY_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Covers one garbage collection or preemption, which says nothing about the next read. */
+  private static final long MAX_STALL_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long PAUSE_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Limits a pause to 5 seconds. */
+  private static final long MAX_PENALIZED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ThreadLocal<InlineCredit> inlineCredit = ThreadLocal.withInitial(InlineCredit::new);
+  private final HashedWheelTimer coarseTimer =
+      new HashedWheelTimer(
+          NodeExecutors.createThreadFactory("search-timer"), 10, TimeUnit.MILLISECONDS);
+  private final Semaphore permits = new Semaphore(MAX_ACTIVE_READS);
+
+  private final ForkJoinPool pool;
+
+  private final SearchScheduler scheduler;
+  private final SearchResources resources;
+  private final HeapBudgets budgets;
+
+  public ReadExecutor(HeapBudgets budgets, NodeExecutors executors) {
+    this.budgets = budgets;
+    pool = executors.createForkJoinPool("search", SearchScheduler.THREADS_PER_CORE);
+    ScheduledExecutorService timer = executors.createScheduler("search-quantum");
+    scheduler =
+        new SearchScheduler(
+            NodeExecutors.CORE_COUNT,
+            this::startThread,
+            task -> {
+              var _ =
+                  timer.schedule(task, SearchScheduler.FIRST_QUANTUM_NANOS, TimeUnit.NANOSECONDS);
+            },
+            System::nanoTime);
+    executors.registerQueue("search-levels", scheduler::countWaitingTasks);
+    resources =
+        new SearchResources(
+            budgets.searches, new CountCache(budgets.searchCacheBytes), scheduler::checkPreemption);
+  }
+
+  /** Two token buckets of an I/O thread, each as the time at which it is no longer empty. */
+  private static final class InlineCredit {
+    long busyUntilNanos = System.nanoTime();
+    long stalledUntilNanos = busyUntilNanos;
+  }
+
+  /** Starts a read on a search thread, or throws a 429 if too many are in progress. */
+  public <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read) {
+    return admit(read, scheduler);
+  }
+
+  /**
+   * Like {@link #admit}, but starts a small request on the calling I/O thread, which saves two
+   * thread switches. The read must move to a search thread before it does much work.
+   *
+   * <p>Inline reads take at most two thirds of a thread's time; the excess starts on a search
+   * thread. A page fault can still stall one, so a slow read also causes a pause that grows with
+   * the square of its duration.
+   */
+  public <T> CompletableFuture<T> admitInline(
+      int requestBytes, Supplier<CompletableFuture<T>> read) {
+    InlineCredit credit = inlineCredit.get();
+    long startNanos = System.nanoTime();
+    if (requestBytes > MAX_INLINE_REQUEST_BYTES
+        || startNanos - credit.busyUntilNanos < 0
+        || startNanos - credit.stalledUntilNanos < 0) {
+      return admit(read);
+    }
+    CompletableFuture<T> result = admit(read, Runnable::run);
+    long durationNanos = Math.min(System.nanoTime() - startNanos, MAX_PENALIZED_NANOS);
+    credit.busyUntilNanos =
+        Math.max(credit.busyUntilNanos, startNanos - MAX_BUSY_CREDIT_NANOS) + durationNanos * 3 / 2;
+    credit.stalledUntilNanos =
+        Math.max(credit.stalledUntilNanos, startNanos - MAX_STALL_CREDIT_NANOS)
+            + durationNanos * (durationNanos / PAUSE_UNIT_NANOS);
+    return result;
+  }
+
+  public boolean isSearchThread() {
+    return scheduler.isSchedulerThread();
+  }
+
+  public HeapBudgets getBudgets() {
+    return budgets;
+  }
+
+  /** Returns one search thread's part of the heap for open segments. */
+  long getMaxBatchBytes() {
+    return budgets.loadedSegmentBytes / pool.getParallelism();
+  }
+
+  public SearchBudget createBudget(long deadlineNanos, BooleanSupplier cancellation) {
+    return new SearchBudget(resources, deadlineNanos, cancellation);
+  }
+
+  /**
+   * Runs {@code read}, which must be repeatable, on this node's shards. An attempt that is given up
+   * releases its heap.
+   *
+   * @param isShort whether an I/O thread may try the read itself
+   */
+  <T> CompletableFuture<T> runShardRead(
+      boolean isShort, SearchBudget budget, Function<SearchBudget, T> read) {
+    Supplier<T> attempt =
+        () -> {
+          try (SearchBudget attemptBudget = budget.createChild()) {
+            T result = read.apply(attemptBudget);
+            budget.adoptMemory(attemptBudget);
+            return result;
+          }
+        };
+    try {
+      T result = isShort && !isSearchThread() ? budget.runTrial(MAX_INLINE_NANOS, attempt) : null;
+      return result == null
+          ? scheduler.runPreemptibly(
+              attempt, () -> budget.isCancelled() || budget.getRemainingNanos() < 0)
+          : CompletableFuture.completedFuture(result);
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+
+  private <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read, Executor executor) {
+    if (pool.isShutdown()) {
+      throw createStoppingError();
+    }
+    if (!permits.tryAcquire()) {
+      throw ConvoyException.overloaded(
+          "this node already has [" + MAX_ACTIVE_READS + "] reads in progress");
+    }
+    return CompletableFuture.completedFuture(read)
+        .thenComposeAsync(Supplier::get, executor)
+        .whenComplete((_, _) -> permits.release());
+  }
+
+  private void startThread(Runnable task) {
+    try {
+      pool.execute(task);
+    } catch (RejectedExecutionException shutdown) {
+      throw createStoppingError();
+    }
+  }
+
+  /** The coordinator then tries another copy. */
+  private static ConvoyException createStoppingError() {
+    return ConvoyException.shardUnavailable("the node is stopping");
+  }
+
+  /** Runs the next step of a read that was admitted. */
+  @Override
+  public void execute(Runnable task) {
+    scheduler.execute(task);
+  }
+
+  /** For a task that is usually cancelled: it runs up to 10 ms late, but no thread is woken now. */
+  public Timeout scheduleCoarsely(Runnable task, long delayNanos) {
+    return coarseTimer.newTimeout(_ -> scheduler.execute(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  public Future<?> schedule(Runnable task, long delayNanos) {
+    return pool.schedule(() -> scheduler.execute(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void close() {
+    coarseTimer.stop();
+    // An interrupt would close the file channels that a search shares with the shard's writer.
+
+    pool.shutdown();
+  }
+}

@@ -1,0 +1,263 @@
+package dev.convoy.server.read.local;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A multilevel feedback queue that keeps expensive searches from delaying cheap ones. Thread-safe.
+ *
+ * <p>Each level has its own queue and runs {@code levelCapacity} tasks, so the operating system
+ * shares the cores between the levels. A task starts in the first level. While its level has more
+ * tasks than that, a task that has run for the level's quantum moves down and keeps its thread. If
+ * the lower level is full, the task is preempted: it releases its thread and heap, and later starts
+ * again from that level's queue. Without contention no task moves or repeats any work.
+ */
+final class SearchScheduler implements Executor {
+  static final long FIRST_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  static final long SECOND_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** One per level, and one for tasks that overfill a level because they cannot be preempted. */
+  static final int THREADS_PER_CORE = 4;
+
+  /**
+   * A pause of the JVM or the thread can demote a cheap search. It finishes within this many
+   * deadline checks, instead of waiting for the quantum of an expensive one.
+   */
+  private static final int MAX_OVERFULL_CHECKS = 32;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SearchScheduler.class);
+
+  private static final ThreadLocal<@Nullable Task> CURRENT_TASK = new ThreadLocal<>();
+
+  private final int levelCapacity;
+  private final Executor threads;
+  private final Executor timer;
+  private final LongSupplier clock;
+
+  // Guarded by this.
+  private final List<Level> levels =
+      List.of(
+          new Level(FIRST_QUANTUM_NANOS),
+          new Level(SECOND_QUANTUM_NANOS),
+          new Level(Long.MAX_VALUE));
+  private int runningCount;
+  private boolean isTimerSet;
+
+  /** {@code running} is in order of arrival in the level. */
+  private record Level(long quantumNanos, Queue<Task> waiting, List<Task> running) {
+    Level(long quantumNanos) {
+      this(quantumNanos, new ArrayDeque<>(), new ArrayList<>());
+    }
+  }
+
+  private static final class Task {
+    final Runnable work;
+    final BooleanSupplier isExpired;
+    volatile int level;
+    volatile boolean overfillsLevel;
+    long startNanos;
+
+    // Confined to the task's thread.
+    boolean isPreemptible;
+    int overfullCheckCount;
+
+    Task(Runnable work, BooleanSupplier isExpired, int level) {
+      this.work = work;
+      this.isExpired = isExpired;
+      this.level = level;
+    }
+  }
+
+  private static final class PreemptedException extends RuntimeException {
+    PreemptedException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /**
+   * Creates a scheduler without tasks.
+   *
+   * @param threads runs {@link #THREADS_PER_CORE} times {@code levelCapacity} tasks at once
+   * @param timer runs a task after {@link #FIRST_QUANTUM_NANOS}
+   */
+  SearchScheduler(int levelCapacity, Executor threads, Executor timer, LongSupplier clock) {
+    this.levelCapacity = levelCapacity;
+    this.threads = threads;
+    this.timer = timer;
+    this.clock = clock;
+  }
+
+  @Override
+  public void execute(Runnable work) {
+    submitTask(new Task(work, () -> false, 0));
+  }
+
+  boolean isSchedulerThread() {
+    return CURRENT_TASK.get() != null;
+  }
+
+  /**
+   * Runs {@code work}, which must be repeatable, on the calling thread if that is a scheduler's.
+   *
+   * @param isExpired whether {@code work} would now fail at once, and so need not wait for its
+   *     level
+   */
+  <T> CompletableFuture<T> runPreemptibly(Supplier<T> work, BooleanSupplier isExpired) {
+    var result = new CompletableFuture<T>();
+    runAttempt(work, isExpired, result);
+    return result;
+  }
+
+  /** Ends the calling thread's work if it is preemptible and overfills its level. */
+  void checkPreemption() {
+    Task task = CURRENT_TASK.get();
+    if (task != null
+        && task.isPreemptible
+        && task.overfillsLevel
+        && ++task.overfullCheckCount > MAX_OVERFULL_CHECKS) {
+      throw new PreemptedException();
+    }
+  }
+
+  synchronized int countWaitingTasks() {
+    return levels.stream().mapToInt(level -> level.waiting.size()).sum();
+  }
+
+  private <T> void runAttempt(
+      Supplier<T> work, BooleanSupplier isExpired, CompletableFuture<T> result) {
+    Task task = CURRENT_TASK.get();
+    if (task == null) {
+      execute(() -> runAttempt(work, isExpired, result));
+      return;
+    }
+    try {
+      result.complete(callPreemptibly(task, work));
+    } catch (PreemptedException preempted) {
+      submitTask(new Task(() -> runAttempt(work, isExpired, result), isExpired, task.level));
+    } catch (Throwable failure) {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  private static <T> T callPreemptibly(Task task, Supplier<T> work) {
+    task.isPreemptible = true;
+    try {
+      return work.get();
+    } finally {
+      task.isPreemptible = false;
+    }
+  }
+
+  private void submitTask(Task task) {
+    List<Task> started;
+    synchronized (this) {
+      levels.get(task.level).waiting.add(task);
+      started = rebalanceLevels();
+    }
+    started.forEach(this::startThread);
+  }
+
+  private void startThread(Task firstTask) {
+    threads.execute(
+        () -> {
+          for (Task task = firstTask; task != null; task = finishTask(task)) {
+            CURRENT_TASK.set(task);
+            try {
+              task.work.run();
+            } catch (Throwable failure) {
+              LOGGER.error("a search task failed", failure);
+            }
+          }
+          CURRENT_TASK.set(null);
+        });
+  }
+
+  /** Returns the next task for the calling thread, or null. */
+  private @Nullable Task finishTask(Task task) {
+    List<Task> started;
+    synchronized (this) {
+      levels.get(task.level).running.remove(task);
+      runningCount--;
+      started = rebalanceLevels();
+    }
+    Task next = started.isEmpty() ? null : started.removeLast();
+    started.forEach(this::startThread);
+    return next;
+  }
+
+  private void onTimer() {
+    List<Task> started;
+    synchronized (this) {
+      isTimerSet = false;
+      for (Level level : levels.subList(1, levels.size())) {
+        for (Iterator<Task> tasks = level.waiting.iterator(); tasks.hasNext(); ) {
+          Task task = tasks.next();
+          if (task.isExpired.getAsBoolean()) {
+            tasks.remove();
+            task.level = 0;
+            levels.getFirst().waiting.add(task);
+          }
+        }
+      }
+      started = rebalanceLevels();
+    }
+    started.forEach(this::startThread);
+  }
+
+  /** Returns the tasks that the caller must now run. Called under the lock. */
+  private List<Task> rebalanceLevels() {
+    long nowNanos = clock.getAsLong();
+    List<Task> started = new ArrayList<>(1);
+    for (Level level : levels) {
+      demoteTasks(level, nowNanos);
+      while (!level.waiting.isEmpty()
+          && level.running.size() < levelCapacity
+          && runningCount < THREADS_PER_CORE * levelCapacity) {
+        Task task = level.waiting.remove();
+        task.startNanos = nowNanos;
+        level.running.add(task);
+        runningCount++;
+        started.add(task);
+      }
+      for (int index = 0; index < level.running.size(); index++) {
+        Task task = level.running.get(index);
+        if (task.overfillsLevel != (index >= levelCapacity)) {
+          task.overfillsLevel = index >= levelCapacity;
+        }
+      }
+      if (!isTimerSet && !level.waiting.isEmpty()) {
+        isTimerSet = true;
+        timer.execute(this::onTimer);
+      }
+    }
+    return started;
+  }
+
+  private void demoteTasks(Level level, long nowNanos) {
+    int index = 0;
+    while (index < level.running.size()
+        && level.running.size() + level.waiting.size() > levelCapacity) {
+      Task task = level.running.get(index);
+      if (nowNanos - task.startNanos < level.quantumNanos) {
+        index++;
+      } else {
+        level.running.remove(index);
+        int lowerLevel = task.level + 1;
+        task.level = lowerLevel;
+        levels.get(lowerLevel).running.add(task);
+      }
+    }
+  }
+}

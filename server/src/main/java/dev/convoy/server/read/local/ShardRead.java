@@ -1,0 +1,42 @@
+package dev.convoy.server.read.local;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.transport.Action;
+import java.util.List;
+
+/**
+ * An operation that one node runs over snapshots of some of its shards.
+ *
+ * @param <R> one node's result
+ */
+public interface ShardRead<R> {
+  Action getAction();
+
+  void writeTo(ByteWriter output);
+
+  /**
+   * Returns whether the read is repeatable, has a small result and is often done in a millisecond.
+   */
+  default boolean isShort() {
+    return false;
+  }
+
+  /** Returns whether the aliases of the catalog can change the result, apart from the target. */
+  default boolean mayQueryAliases() {
+    return false;
+  }
+
+  /** Returns {@code targets}, which are newest first, in the order in which to read them. */
+  default List<ShardTarget> orderTargets(List<ShardTarget> targets) {
+    return targets;
+  }
+
+  /** Reads every batch of {@code shards}. The first one is open. */
+  R execute(ShardBatches shards, SearchBudget budget);
+
+  void writeResult(R result, ByteWriter output);
+
+  R readResult(ByteReader input);
+}

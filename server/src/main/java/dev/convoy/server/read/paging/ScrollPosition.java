@@ -1,0 +1,91 @@
+package dev.convoy.server.read.paging;
+
+import dev.convoy.index.search.hit.Hit;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's stored position in a scroll. The id in each response has the number of its page, so
+ * the repetition of a request can be told from the next request.
+ *
+ * <p>Some clients send the first id for every page, which OpenSearch allows. A repeated first id
+ * therefore advances. If that client then sends a later id, it has missed a page.
+ *
+ * @param pageCount the number of pages read, or {@link #UNNUMBERED}
+ * @param previousCursor the hit that the last page follows
+ * @param repeatsFirstId whether the first id has been sent for a page after the second
+ */
+record ScrollPosition(
+    Scroll scroll, long pageCount, @Nullable Hit previousCursor, boolean repeatsFirstId) {
+  /** The page number of the first id, and of every id of an unnumbered scroll. */
+  static final long FIRST_PAGE = 1;
+
+  /** A scroll that started while some node did not read page numbers. */
+  static final long UNNUMBERED = 0;
+
+  static ScrollPosition readFrom(ByteReader input) {
+    Scroll scroll = Scroll.readFrom(input);
+    return input.remaining() == 0
+        ? new ScrollPosition(scroll, UNNUMBERED, null, false)
+        : new ScrollPosition(
+            scroll,
+            input.readVarLong(),
+            input.readBoolean() ? Hit.readFrom(input) : null,
+            input.readBoolean());
+  }
+
+  void writeTo(ByteWriter output) {
+    scroll.writeTo(output);
+    if (isNumbered()) {
+      output.writeVarLong(pageCount);
+      output.writeBoolean(previousCursor != null);
+      if (previousCursor != null) {
+        previousCursor.writeTo(output);
+      }
+      output.writeBoolean(repeatsFirstId);
+    }
+  }
+
+  boolean isNumbered() {
+    return pageCount != UNNUMBERED;
+  }
+
+  /** Returns the position from which to answer the id of page {@code pageNumber}, or throws. */
+  ScrollPosition rewindTo(long pageNumber) {
+    if (!isNumbered()) {
+      return this;
+    }
+    if (repeatsFirstId && pageNumber != FIRST_PAGE) {
+      throw createLostPageError();
+    }
+    if (repeatsFirstId || pageNumber == pageCount) {
+      return this;
+    }
+    if (pageNumber != pageCount - 1) {
+      throw ConvoyException.illegalArgument(
+          "[scroll_id] is that of page [%d], but the scroll is at page [%d]; send the latest one"
+              .formatted(pageNumber, pageCount));
+    }
+    return pageNumber == FIRST_PAGE
+        ? new ScrollPosition(scroll, pageCount, previousCursor, true)
+        : new ScrollPosition(scroll.moveTo(previousCursor), pageNumber, null, false);
+  }
+
+  /** Returns the position after one more page, which ends at {@code next}. */
+  ScrollPosition advance(Scroll next) {
+    return new ScrollPosition(
+        next,
+        isNumbered() ? pageCount + 1 : UNNUMBERED,
+        scroll.nextPage().cursor(),
+        repeatsFirstId);
+  }
+
+  static ConvoyException createLostPageError() {
+    return new ConvoyException(
+        ErrorCode.SEARCH_CONTEXT_MISSING,
+        "the scroll may have passed a page that the client did not receive; start a new scroll");
+  }
+}

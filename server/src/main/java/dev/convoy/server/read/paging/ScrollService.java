@@ -1,0 +1,327 @@
+package dev.convoy.server.read.paging;
+
+import dev.convoy.index.search.SearchRequest;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.Json;
+import dev.convoy.model.MemoryAccount;
+import dev.convoy.model.Quantities;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.read.coordinator.PinnedTarget;
+import dev.convoy.server.read.coordinator.ReadRoutes;
+import dev.convoy.server.read.coordinator.RemoteReader;
+import dev.convoy.server.read.coordinator.SearchParameters;
+import dev.convoy.server.read.coordinator.SearchService;
+import dev.convoy.server.read.local.ExpiringContexts;
+import dev.convoy.server.read.local.Pin;
+import dev.convoy.server.read.local.PointInTime;
+import dev.convoy.transport.Action;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Scrolls. The node that starts one stores its position. The {@code _scroll_id} names that node, so
+ * any node can load the position, read a page and store the next position.
+ */
+public final class ScrollService {
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_BODY_BYTES = 128 << 10;
+  private static final String REPEATED_ID_WARNING =
+      "the first [scroll_id] was sent twice, so this is the third page; if the request was a retry, start a new scroll";
+
+  private final SearchService searches;
+  private final PointInTimeService pointsInTime;
+  private final RemoteReader remoteReader;
+  private final ExpiringContexts<StoredPosition> positions =
+      new ExpiringContexts<>(stored -> stored.memory.close());
+
+  /** An operation on a stored position. Each answers with the position. */
+  private enum Operation {
+    CREATE,
+    LOAD,
+    UPDATE,
+    /** An update with a page count. A late or repeated one has no effect. */
+    ADVANCE,
+    REMOVE
+  }
+
+  /** Guarded by its own monitor. */
+  private static final class StoredPosition {
+    final MemoryAccount memory;
+    byte[] bytes;
+    long pageCount;
+
+    StoredPosition(MemoryAccount memory, byte[] bytes) {
+      this.memory = memory;
+      this.bytes = bytes;
+    }
+  }
+
+  private record Page(RestResponse response, ScrollPosition next) {}
+
+  /** The text is {@code UUID_NODE}, and after the first page {@code UUID.PAGE_NODE}. */
+  private record ScrollId(UUID id, long pageNumber, String node) {
+    static ScrollId parse(String text) {
+      try {
+        String[] parts = text.split("_", 2);
+        String[] prefix = parts[0].split("\\.", 2);
+        long pageNumber =
+            prefix.length == 1 ? ScrollPosition.FIRST_PAGE : Long.parseLong(prefix[1]);
+        if (pageNumber >= ScrollPosition.FIRST_PAGE) {
+          return new ScrollId(UUID.fromString(prefix[0]), pageNumber, parts[parts.length - 1]);
+        }
+      } catch (IllegalArgumentException malformed) {
+        // Reported below, like a page number that is too small.
+      }
+      throw ConvoyException.illegalArgument("invalid [scroll_id] [%.128s]".formatted(text));
+    }
+
+    String format(long pageCount) {
+      return id + (pageCount > ScrollPosition.FIRST_PAGE ? "." + pageCount : "") + "_" + node;
+    }
+  }
+
+  public ScrollService(SearchService searches, PointInTimeService pointsInTime) {
+    this.searches = searches;
+    this.pointsInTime = pointsInTime;
+    this.remoteReader = pointsInTime.remoteReader();
+  }
+
+  public void registerActions() {
+    remoteReader.registerHandler(
+        Action.SCROLL_POSITION, input -> CompletableFuture.completedFuture(serveOperation(input)));
+  }
+
+  public void registerRoutes(ReadRoutes routes) {
+    String patterns = "/_search/scroll|/_search/scroll/{scroll_id}";
+    routes.add(
+        "GET|POST",
+        patterns,
+        Set.of("scroll", "scroll_id", "rest_total_hits_as_int"),
+        this::continueScroll);
+    routes.add("DELETE", patterns, Set.of("scroll_id"), this::clearScrolls);
+  }
+
+  public CompletableFuture<RestResponse> startScroll(RestRequest request, ObjectNode body) {
+    SearchLimits.checkLimit("the body length of a scroll", request.body().length, MAX_BODY_BYTES);
+    Duration keepAlive = request.getDuration("scroll", Duration.ZERO);
+    SearchRequest firstPage = Scroll.parseFirstPage(body);
+    return pointsInTime
+        .open(request, keepAlive, false)
+        .thenCompose(
+            opened -> {
+              PointInTime pointInTime = opened.getResult();
+              var id =
+                  new ScrollId(
+                      pointInTime.id(),
+                      ScrollPosition.FIRST_PAGE,
+                      remoteReader.localReader().nodeName());
+              long pageCount =
+                  FeatureLevel.SAFETY_RULES.isActive(opened.state().cluster())
+                      ? ScrollPosition.FIRST_PAGE
+                      : ScrollPosition.UNNUMBERED;
+              return CompletableFuture.completedFuture(opened)
+                  .thenCompose(
+                      _ ->
+                          readPage(
+                              createTarget(request, pointInTime, keepAlive),
+                              id,
+                              Scroll.start(opened, firstPage),
+                              true,
+                              next -> new ScrollPosition(next, pageCount, null, false)))
+                  .thenCompose(
+                      page ->
+                          sendOperation(Operation.CREATE, id, keepAlive, page.next)
+                              .thenApply(_ -> page.response))
+                  .exceptionallyCompose(
+                      failure ->
+                          pointsInTime
+                              .release(pointInTime)
+                              .thenApply(_ -> RestResponse.ofError(failure)));
+            });
+  }
+
+  private CompletableFuture<RestResponse> continueScroll(RestRequest request) {
+    Options body =
+        SearchParameters.parseWithParameters(request, request.parseBody(), "scroll_id", "scroll");
+    ScrollId id = ScrollId.parse(body.getString("scroll_id"));
+    Duration keepAlive = Quantities.parseDuration("scroll", body.getString("scroll", "0"));
+    return sendOperation(Operation.LOAD, id, keepAlive, null)
+        .thenCompose(
+            stored -> {
+              PinnedTarget target = createTarget(request, stored.scroll().pointInTime(), keepAlive);
+              target
+                  .pointInTime()
+                  .checkAccess(searches.coordinator().metadata().getState(), request);
+              ScrollPosition position = stored.rewindTo(id.pageNumber);
+              // A node of an earlier release drops the resolved fields of an unnumbered scroll.
+              return readPage(
+                      target, id, position.scroll(), !position.isNumbered(), position::advance)
+                  .thenApply(
+                      page ->
+                          position.repeatsFirstId() && !stored.repeatsFirstId()
+                              ? new Page(page.response.withWarning(REPEATED_ID_WARNING), page.next)
+                              : page);
+            })
+        .thenCompose(page -> storePosition(request, id, keepAlive, page));
+  }
+
+  /** The position would pass the hits of a shard that did not answer, so no page is partial. */
+  private static PinnedTarget createTarget(
+      RestRequest request, PointInTime pointInTime, Duration keepAlive) {
+    Map<String, String> overrides = Map.of("allow_partial_search_results", "false");
+    return new PinnedTarget(
+        ReadRoutes.deriveRequest(request, overrides, request.receivedNanos()),
+        pointInTime,
+        keepAlive,
+        false);
+  }
+
+  private CompletableFuture<Page> readPage(
+      PinnedTarget target,
+      ScrollId id,
+      Scroll scroll,
+      boolean needsResolution,
+      Function<Scroll, ScrollPosition> positionFactory) {
+    CompletableFuture<SearchRequest> resolution =
+        needsResolution
+            ? searches.resolveSearch(target, scroll.nextPage())
+            : CompletableFuture.completedFuture(scroll.nextPage());
+    return resolution.thenCompose(
+        search ->
+            searches.searchPinnedTarget(
+                target,
+                search,
+                read -> {
+                  Scroll next = scroll.withNextPage(search).advance(read.getResult());
+                  ScrollPosition position = positionFactory.apply(next);
+                  RestResponse response =
+                      SearchService.renderResponse(
+                          target.request(),
+                          search.withExactCount(),
+                          read.withResult(read.getResult().withMatchCount(next.matchCount())),
+                          Map.of("_scroll_id", id.format(position.pageCount())));
+                  // A refusal after the position has moved could make a retry skip this page.
+                  target.request().context().reserveResponse(response.buffer().length);
+                  return new Page(response, position);
+                }));
+  }
+
+  /** The first id always advances, so a request with it must not be retried once it may have. */
+  private CompletableFuture<RestResponse> storePosition(
+      RestRequest request, ScrollId id, Duration keepAlive, Page page) {
+    if (request.context().isCancelled()) {
+      throw new ConvoyException(ErrorCode.SEARCH_CANCELLED, "the client has disconnected");
+    }
+    Operation operation = page.next.isNumbered() ? Operation.ADVANCE : Operation.UPDATE;
+    return sendOperation(operation, id, keepAlive, page.next)
+        .thenApply(_ -> page.response)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    id.pageNumber == ScrollPosition.FIRST_PAGE
+                            && RestErrors.translate(failure).isServerFailure()
+                        ? ScrollPosition.createLostPageError()
+                        : failure));
+  }
+
+  private CompletableFuture<RestResponse> clearScrolls(RestRequest request) {
+    List<ScrollId> ids =
+        SearchParameters.parseWithParameters(request, request.parseBody(), "scroll_id")
+            .getStrings("scroll_id")
+            .stream()
+            .flatMap(text -> Stream.of(text.split(",", -1)))
+            .map(ScrollId::parse)
+            .toList();
+    ReadRoutes.checkItemCount("scroll_id", ids.size());
+    return pointsInTime.releaseEach(
+        ids, id -> clearScroll(request, id), Json.MAPPER.createObjectNode());
+  }
+
+  /** Completes with whether the scroll existed, or fails if the caller may not read it. */
+  private CompletableFuture<Boolean> clearScroll(RestRequest request, ScrollId id) {
+    return sendOperation(Operation.LOAD, id, Duration.ZERO, null)
+        .handle((scroll, _) -> Optional.ofNullable(scroll))
+        .thenCompose(
+            found -> {
+              if (found.isEmpty()) {
+                return CompletableFuture.completedFuture(false);
+              }
+              PointInTime pointInTime = found.get().scroll().pointInTime();
+              pointInTime.checkAccess(searches.coordinator().metadata().getState(), request);
+              return sendOperation(Operation.REMOVE, id, Duration.ZERO, null)
+                  .thenCompose(_ -> pointsInTime.release(pointInTime))
+                  .handle((_, failure) -> failure == null);
+            });
+  }
+
+  private CompletableFuture<ScrollPosition> sendOperation(
+      Operation operation, ScrollId id, Duration keepAlive, @Nullable ScrollPosition position) {
+    NodeInfo owner = searches.coordinator().metadata().getState().nodes().get(id.node);
+    if (owner == null) {
+      return CompletableFuture.failedFuture(Pin.createMissingError());
+    }
+    Consumer<ByteWriter> payloadWriter =
+        output -> {
+          output.writeString(operation.name());
+          new Pin(id.id, keepAlive).writeTo(output);
+          if (position != null) {
+            if (operation == Operation.ADVANCE) {
+              output.writeVarLong(position.pageCount());
+            }
+            position.writeTo(output);
+          }
+        };
+    return remoteReader
+        .sendRequest(owner, Action.SCROLL_POSITION, STORE_TIMEOUT, payloadWriter)
+        .thenApplyAsync(
+            payload -> ScrollPosition.readFrom(new ByteReader(payload)), remoteReader.executor());
+  }
+
+  private byte[] serveOperation(ByteReader input) {
+    Operation operation = Operation.valueOf(input.readString());
+    Pin pin = Pin.readFrom(input);
+    long pageCount = operation == Operation.ADVANCE ? input.readVarLong() : 0;
+    byte[] position = Arrays.copyOfRange(input.array(), input.position(), input.array().length);
+    if (operation == Operation.CREATE) {
+      positions.addIfAbsent(
+          pin,
+          () -> {
+            var memory = new MemoryAccount(remoteReader.executor().getBudgets().searchContexts);
+            memory.reserve(position.length);
+            return new StoredPosition(memory, position);
+          });
+    }
+    StoredPosition stored = positions.renew(pin);
+    if (operation == Operation.REMOVE) {
+      positions.remove(pin.id());
+    }
+    synchronized (stored) {
+      if (operation == Operation.UPDATE || pageCount > stored.pageCount) {
+        stored.memory.resize(position.length);
+        stored.bytes = position;
+        stored.pageCount = pageCount;
+      }
+      return stored.bytes;
+    }
+  }
+}

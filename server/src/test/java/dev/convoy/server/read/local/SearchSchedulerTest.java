@@ -1,0 +1,139 @@
+package dev.convoy.server.read.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs a scheduler with one task per level, on a clock that the test advances. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SearchSchedulerTest {
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final SearchScheduler scheduler =
+      new SearchScheduler(
+          1,
+          Thread::startVirtualThread,
+          CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS),
+          nowNanos::get);
+  private final List<LongSearch> searches = new ArrayList<>();
+
+  /** Runs until it is told to finish. */
+  private final class LongSearch {
+    final AtomicInteger startCount = new AtomicInteger();
+    final AtomicBoolean shouldFinish = new AtomicBoolean();
+    final AtomicBoolean isExpired = new AtomicBoolean();
+    final CompletableFuture<Integer> result =
+        scheduler.runPreemptibly(
+            () -> {
+              startCount.incrementAndGet();
+              while (!shouldFinish.get() && !isExpired.get()) {
+                scheduler.checkPreemption();
+                LockSupport.parkNanos(100_000);
+              }
+              return startCount.get();
+            },
+            isExpired::get);
+
+    /** Returns how often the search started. */
+    int finishSearch() {
+      shouldFinish.set(true);
+      return result.join();
+    }
+  }
+
+  @AfterEach
+  void finishSearches() {
+    searches.forEach(search -> search.shouldFinish.set(true));
+  }
+
+  @Test
+  void shortTaskPassesALongOneWithoutRestartingIt() {
+    LongSearch search = startSearch();
+    CompletableFuture<String> shortTask = scheduler.runPreemptibly(() -> "done", () -> false);
+    assertThat(scheduler.countWaitingTasks()).isOne();
+    nowNanos.addAndGet(SearchScheduler.FIRST_QUANTUM_NANOS);
+    assertThat(shortTask.join()).isEqualTo("done");
+    assertThat(search.finishSearch()).isOne();
+  }
+
+  @Test
+  void searchThatOverfillsALevelRestartsWhenTheLevelHasRoom() {
+    LongSearch first = startDemotedSearch();
+    LongSearch second = startDemotedSearch();
+    waitUntil(() -> scheduler.countWaitingTasks() == 1);
+    assertThat(first.finishSearch()).isOne();
+    assertThat(second.finishSearch()).isEqualTo(2);
+  }
+
+  @Test
+  void pausedShortSearchFinishesAlthoughTheLowerLevelIsFull() {
+    var _ = startDemotedSearch();
+    var pause = new CompletableFuture<String>();
+    CompletableFuture<String> shortSearch =
+        scheduler.runPreemptibly(
+            () -> {
+              String result = pause.join();
+              scheduler.checkPreemption();
+              return result;
+            },
+            () -> false);
+    // The quantum starts with the search, and the previous task may still hold the level.
+    waitUntil(() -> scheduler.countWaitingTasks() == 0);
+    nowNanos.addAndGet(SearchScheduler.FIRST_QUANTUM_NANOS);
+    scheduler.runPreemptibly(() -> "done", () -> false).join();
+    pause.complete("done");
+    assertThat(shortSearch).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void mediumSearchDoesNotWaitForALongOne() {
+    LongSearch longSearch = startDemotedSearch();
+    nowNanos.addAndGet(SearchScheduler.SECOND_QUANTUM_NANOS);
+    LongSearch first = startDemotedSearch();
+    LongSearch second = startDemotedSearch();
+    waitUntil(() -> scheduler.countWaitingTasks() == 1);
+    assertThat(first.finishSearch()).isOne();
+    assertThat(second.finishSearch()).isEqualTo(2);
+    assertThat(longSearch.finishSearch()).isOne();
+  }
+
+  @Test
+  void expiredSearchLeavesItsQueueAtOnce() {
+    LongSearch running = startDemotedSearch();
+    LongSearch waiting = startDemotedSearch();
+    waitUntil(() -> scheduler.countWaitingTasks() == 1);
+    waiting.isExpired.set(true);
+    assertThat(waiting.result.join()).isEqualTo(2);
+    assertThat(running.result).isNotDone();
+  }
+
+  private LongSearch startSearch() {
+    var search = new LongSearch();
+    searches.add(search);
+    waitUntil(() -> search.startCount.get() > 0);
+    return search;
+  }
+
+  private LongSearch startDemotedSearch() {
+    LongSearch search = startSearch();
+    nowNanos.addAndGet(SearchScheduler.FIRST_QUANTUM_NANOS);
+    scheduler.runPreemptibly(() -> "done", () -> false).join();
+    return search;
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(2)).until(condition);
+  }
+}
