@@ -2,6 +2,7 @@ package dev.convoy.index.document;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Rounding;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
@@ -63,6 +64,7 @@ public record Binding(Role role, boolean quoted, int pathBucket, List<Target> ta
   /** Returns whether {@link ValueConverter#convertNumber} serves the only target, {@code field}. */
   public boolean takesNumbers(MappedField field) {
     return targets.getFirst().coerce
+        && field.rounding() instanceof Rounding.Exact
         && (field.type().isIntegral() || field.type().isFloatingPoint() || role != Role.VALUE);
   }
 

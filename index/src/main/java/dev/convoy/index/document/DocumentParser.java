@@ -41,7 +41,11 @@ final class DocumentParser {
       document =
           parseStructure(buffer, offset, offset + length, mapping, index, level, skipsViolations);
     }
-    converter.startDocument(!index.getStream().isEmpty(), skipsViolations);
+    Mapping documentMapping = document.getMapping();
+    converter.startDocument(
+        !index.getStream().isEmpty(),
+        skipsViolations,
+        field -> documentMapping.ignoresMalformed(field, index.getSettingsMap()));
     var counter = new IndexedByteCounter(maxIndexedBytes);
     for (int value = 0; value < document.getValueCount(); value++) {
       converter.convertValue(

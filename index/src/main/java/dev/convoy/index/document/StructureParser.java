@@ -152,7 +152,8 @@ final class StructureParser {
         return;
       } else if (field.type() == FieldType.GEO_POINT) {
         parsePoint(field, token == JsonToken.START_OBJECT, GeoPoint::readObjectOrString);
-      } else if (token == JsonToken.START_OBJECT && field.ignoreMalformed()) {
+      } else if (token == JsonToken.START_OBJECT
+          && mapping.ignoresMalformed(field, index.getSettingsMap())) {
         parseUnindexed(field.name().hashCode());
       } else if (token == JsonToken.START_OBJECT) {
         skipViolatingValue(
@@ -185,7 +186,7 @@ final class StructureParser {
       reader.accept(parser, role -> parts.add(locateValue(bindField(field, role))));
       parts.forEach(this::addValue);
     } catch (IllegalArgumentException malformed) {
-      if (!field.ignoreMalformed()) {
+      if (!mapping.ignoresMalformed(field, index.getSettingsMap())) {
         reportViolation(ValueConverter.createError(field, malformed.getMessage()));
       }
       while (parser.streamReadContext().getNestingDepth() > outerDepth) {

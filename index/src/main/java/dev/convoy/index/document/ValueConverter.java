@@ -14,6 +14,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
@@ -35,6 +36,7 @@ public final class ValueConverter {
   private double longitude;
   private boolean hasFirstCoordinate;
   private boolean requiresTimestamp;
+  private Predicate<MappedField> ignoresMalformed = MappedField::ignoreMalformed;
   private boolean skipsViolations;
   private @Nullable ConvoyException violation;
   private @Nullable ConvoyException misreadDateError;
@@ -54,11 +56,13 @@ public final class ValueConverter {
   }
 
   public void startDocument() {
-    startDocument(false, false);
+    startDocument(false, false, MappedField::ignoreMalformed);
   }
 
   /** If {@code inStream}, a malformed {@code @timestamp} is never skipped. */
-  void startDocument(boolean inStream, boolean skipsMalformedValues) {
+  void startDocument(
+      boolean inStream, boolean skipsMalformedValues, Predicate<MappedField> isLenientField) {
+    ignoresMalformed = isLenientField;
     skipsViolations = skipsMalformedValues;
     violation = null;
     requiresTimestamp = inStream;
@@ -139,7 +143,7 @@ public final class ValueConverter {
     } catch (MalformedValueException e) {
       // A null is valid even if the mapping's null_value is not.
       boolean isNull = !binding.quoted() && text[start] == 'n';
-      if (validating && (isRequiredTimestamp(field) || !(field.ignoreMalformed() || isNull))) {
+      if (validating && (isRequiredTimestamp(field) || !(ignoresMalformed.test(field) || isNull))) {
         String preview = new String(text, start, Math.min(end - start, MAX_PREVIEW_BYTES), UTF_8);
         ConvoyException error =
             createError(
@@ -233,7 +237,8 @@ public final class ValueConverter {
       }
       long value =
           type.isFloatingPoint()
-              ? type.encodeDouble(NumberParser.parseDouble(text, start, end))
+              ? type.encodeDouble(
+                  field.rounding().roundValue(NumberParser.parseDouble(text, start, end)))
               : NumberParser.parseLong(text, start, end, target.coerce());
       boolean inRange =
           type.isFloatingPoint()

@@ -55,13 +55,13 @@ public final class DynamicRules {
       return inferDefinition(path, token, text);
     }
     String currentName = MappingNormalizer.getTypeName(current);
-    FieldType currentType = FieldType.findByJsonName(currentName);
+    FieldType currentType = DeclaredType.findIndexedType(currentName);
     if (currentType == null || !currentType.isStoredAsLong()) {
       return current;
     }
     ObjectNode inferred = inferDefinition(path, token, text);
     String inferredName = MappingNormalizer.getTypeName(inferred);
-    FieldType inferredType = FieldType.findByJsonName(inferredName);
+    FieldType inferredType = DeclaredType.findIndexedType(inferredName);
     if (inferredType != currentType
         && !(inferredType != null && inferredType.isNumber() && currentType.isNumber())) {
       throw createParsingError(

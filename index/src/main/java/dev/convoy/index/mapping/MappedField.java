@@ -25,6 +25,7 @@ public record MappedField(
     DateFormat dateFormat,
     String analyzerName,
     String searchAnalyzerName,
+    Rounding rounding,
     boolean coerce,
     boolean ignoreMalformed,
     @Nullable String nullValue,

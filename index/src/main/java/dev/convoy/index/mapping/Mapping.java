@@ -7,6 +7,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.JsonTreeSize;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,7 @@ public final class Mapping {
   public static final String TIMESTAMP_FIELD = "@timestamp";
   public static final String FIELD_LIMIT_SETTING = "index.mapping.total_fields.limit";
   public static final String DEPTH_LIMIT_SETTING = "index.mapping.depth.limit";
+  private static final String IGNORE_MALFORMED_SETTING = "index.mapping.ignore_malformed";
   public static final Mapping EMPTY = new Mapping(Json.MAPPER.createObjectNode(), List.of());
 
   private static final Set<String> METADATA_FIELDS =
@@ -66,6 +68,7 @@ public final class Mapping {
   private final String json;
   private final Map<String, MappedField> fieldsByName = new HashMap<>();
   private final Map<String, ObjectField> objectsByName = new HashMap<>();
+  private final List<String> flattenedNames = new ArrayList<>();
   private final List<MappedField> fields;
   private final int maxMultiFieldCount;
 
@@ -169,10 +172,15 @@ public final class Mapping {
   }
 
   /**
-   * Throws a 400 if the mapping has a date format or a dynamic template that some node of {@code
-   * cluster} cannot read.
+   * Throws a 400 if the mapping has a type, a date format or a dynamic template that some node of
+   * {@code cluster} cannot read.
    */
   public void checkFeatureLevel(ClusterInfo cluster) {
+    if (!Capability.EXPORTED_TEMPLATES.isActive(cluster)) {
+      checkEarlierTypes(root);
+      root.path("dynamic_templates")
+          .forEach(named -> named.forEach(template -> checkEarlierTypes(template.path("mapping"))));
+    }
     if (!FeatureLevel.SAFETY_RULES.isActive(cluster)) {
       root.path("dynamic_templates")
           .forEach(named -> named.forEachEntry(Mapping::checkUnexpandedTemplate));
@@ -198,6 +206,17 @@ public final class Mapping {
     return definition.path(name);
   }
 
+  /**
+   * Returns whether a primary accepts a malformed value of {@code field}. Copies skip every such
+   * value, so the log needs no record of the index setting.
+   */
+  public boolean ignoresMalformed(MappedField field, Map<String, String> settings) {
+    return field.ignoreMalformed()
+        || ("true".equals(settings.get(IGNORE_MALFORMED_SETTING))
+            && MappingNormalizer.takesIgnoreMalformed(field.type())
+            && getParameter(field, "ignore_malformed").isMissingNode());
+  }
+
   /** Returns the leaf field or multi-field with this full dotted name. */
   public @Nullable MappedField findField(String name) {
     return fieldsByName.get(name);
@@ -205,6 +224,12 @@ public final class Mapping {
 
   public @Nullable ObjectField findObject(String name) {
     return objectsByName.get(name);
+  }
+
+  /** Returns whether {@code name} is a {@code flattened} field or one of its keys. */
+  public boolean isInFlattenedField(String name) {
+    return flattenedNames.stream()
+        .anyMatch(parent -> name.equals(parent) || name.startsWith(parent + "."));
   }
 
   public ObjectField getRootObject() {
@@ -253,6 +278,30 @@ public final class Mapping {
         .sum();
   }
 
+  private static void checkEarlierTypes(JsonNode definition) {
+    String typeName = MappingNormalizer.getTypeName(definition);
+    boolean isNewType =
+        DeclaredType.findByJsonName(typeName) != null
+            || MappingNormalizer.UNINDEXED_OBJECT_TYPES.contains(typeName);
+    if (isNewType || definition.has(MappingNormalizer.SOURCE_HINT)) {
+      throw ConvoyException.illegalArgument(
+          "[%s] is not available until every node has been upgraded"
+              .formatted(isNewType ? typeName : MappingNormalizer.SOURCE_HINT));
+    }
+    definition.path("properties").forEach(Mapping::checkEarlierTypes);
+    definition.path("fields").forEach(Mapping::checkEarlierTypes);
+  }
+
+  private static Rounding createRounding(JsonNode definition) {
+    if (definition.has("scaling_factor")) {
+      return new Rounding.Scaled(definition.get("scaling_factor").asDouble());
+    }
+    return DeclaredType.findByJsonName(definition.path("type").asString())
+            == DeclaredType.HALF_FLOAT
+        ? new Rounding.Half()
+        : Rounding.NONE;
+  }
+
   private static void checkUnexpandedTemplate(String name, JsonNode template) {
     if (DynamicRules.findUnexpandedError(template) != null) {
       throw ConvoyException.illegalArgument(
@@ -277,7 +326,15 @@ public final class Mapping {
       String path, JsonNode definition, Dynamic inherited, Map<String, Integer> ordinals) {
     String dynamicName = definition.path("dynamic").asString(inherited.name());
     var dynamic = Dynamic.valueOf(dynamicName.toUpperCase(Locale.ROOT));
-    var object = new ObjectField(path, dynamic, definition.path("enabled").asBoolean(true));
+    var object =
+        new ObjectField(
+            path,
+            dynamic,
+            definition.path("enabled").asBoolean(true)
+                && MappingNormalizer.getTypeName(definition).equals("object"));
+    if (MappingNormalizer.getTypeName(definition).equals("flattened")) {
+      flattenedNames.add(path);
+    }
     objectsByName.put(path, object);
     for (var entry : definition.path("properties").properties()) {
       String childPath = object.resolvePath(entry.getKey());
@@ -295,6 +352,8 @@ public final class Mapping {
     for (var entry : definition.path("fields").properties()) {
       multiFields.add(addField((path + "." + entry.getKey()).intern(), entry.getValue(), ordinals));
     }
+    String typeName = definition.path("type").asString();
+    boolean isBinary = DeclaredType.findByJsonName(typeName) == DeclaredType.BINARY;
     String analyzerName = definition.path("analyzer").asString(Analyzers.STANDARD);
     JsonNode format = definition.get("format");
     JsonNode nullValue = definition.get("null_value");
@@ -302,13 +361,14 @@ public final class Mapping {
         new MappedField(
             path,
             ordinal,
-            Objects.requireNonNull(FieldType.findByJsonName(definition.path("type").asString())),
-            definition.path("index").asBoolean(true),
-            definition.path("doc_values").asBoolean(true),
-            definition.path("ignore_above").asInt(Integer.MAX_VALUE),
+            Objects.requireNonNull(DeclaredType.findIndexedType(typeName)),
+            definition.path("index").asBoolean(!isBinary),
+            definition.path("doc_values").asBoolean(!isBinary),
+            definition.path("ignore_above").asInt(isBinary ? 0 : Integer.MAX_VALUE),
             format == null ? DateFormat.DEFAULT : DateFormat.of(format.asString()),
             analyzerName,
             definition.path("search_analyzer").asString(analyzerName),
+            createRounding(definition),
             definition.path("coerce").asBoolean(true),
             definition.path("ignore_malformed").asBoolean(false),
             nullValue == null ? null : MappingNormalizer.formatValue(nullValue),

@@ -29,6 +29,7 @@ enum MappingMerger {
           Map.entry("store", "false"),
           Map.entry("analyzer", Analyzers.STANDARD),
           Map.entry("format", DateFormat.DEFAULT.getPattern()),
+          Map.entry("scaling_factor", "<none>"),
           Map.entry("null_value", "<none>"));
 
   /** Returns the merged definition. It shares unchanged subtrees with the arguments. */
@@ -58,7 +59,7 @@ enum MappingMerger {
         result.set(name, entry.getValue());
       }
     }
-    if (result.has("properties")) {
+    if (result.has("properties") && getTypeName(result).equals("object")) {
       result.remove("type");
     }
     return result;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.DoubleNode;
 import tools.jackson.databind.node.IntNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
@@ -19,6 +20,12 @@ import tools.jackson.databind.node.StringNode;
  * parameters in one spelling, and {@code "type": "object"} only on objects without properties.
  */
 final class MappingNormalizer {
+  /** The content of these is only kept in the source, like that of a disabled object. */
+  static final Set<String> UNINDEXED_OBJECT_TYPES = Set.of("nested", "flattened");
+
+  /** Has no effect, because the source is always stored as it was sent. */
+  static final String SOURCE_HINT = "synthetic_source_keep";
+
   private static final int MAX_PATH_DEPTH = 64;
 
   /** By their JSON. Most fields of most mappings have one of a few definitions. */
@@ -44,7 +51,8 @@ final class MappingNormalizer {
   }
 
   static boolean isObjectField(JsonNode definition) {
-    return getTypeName(definition).equals("object");
+    String typeName = getTypeName(definition);
+    return typeName.equals("object") || UNINDEXED_OBJECT_TYPES.contains(typeName);
   }
 
   static String getTypeName(JsonNode definition) {
@@ -71,7 +79,11 @@ final class MappingNormalizer {
         result.set(entry.getKey(), value);
       }
     }
-    if (path.isEmpty() || result.has("properties")) {
+    if (UNINDEXED_OBJECT_TYPES.contains(getTypeName(definition))) {
+      if (getTypeName(definition).equals("flattened") && result.has("properties")) {
+        throw createUnsupportedError(path, "flattened", "properties", result.get("properties"));
+      }
+    } else if (path.isEmpty() || result.has("properties")) {
       result.remove("type");
     } else {
       result.put("type", "object");
@@ -92,6 +104,7 @@ final class MappingNormalizer {
     return switch (name) {
       case "type" -> value;
       case "enabled" -> normalizeBoolean(name, value);
+      case SOURCE_HINT -> normalizeSourceHint(value);
       default -> throw createUnsupportedError(path, "object", name, value);
     };
   }
@@ -148,7 +161,8 @@ final class MappingNormalizer {
   private static ObjectNode normalizeLeaf(
       String path, JsonNode definition, boolean allowMultiFields) {
     String typeName = getTypeName(definition);
-    FieldType type = FieldType.findByJsonName(typeName);
+    FieldType type = DeclaredType.findIndexedType(typeName);
+    DeclaredType declaredType = DeclaredType.findByJsonName(typeName);
     if (type == null) {
       throw createParsingError(
           "No handler for type [" + typeName + "] declared on field [" + path + "]");
@@ -157,20 +171,36 @@ final class MappingNormalizer {
     for (var entry : definition.properties()) {
       String name = entry.getKey();
       JsonNode value = entry.getValue();
-      if (!isSupported(type, name, value) || (name.equals("fields") && !allowMultiFields)) {
+      boolean isSupported =
+          name.equals("scaling_factor")
+              ? declaredType == DeclaredType.SCALED_FLOAT
+              : isSupported(type, name, value)
+                  && (declaredType == null || declaredType.allowsParameter(name));
+      if (!isSupported || (name.equals("fields") && !allowMultiFields)) {
         throw createUnsupportedError(path, typeName, name, value);
       }
       if (!value.isNull()) {
         result.set(name, normalizeLeafParameter(path, name, value));
       }
     }
+    if (declaredType == DeclaredType.SCALED_FLOAT && !result.has("scaling_factor")) {
+      throw createParsingError(
+          "field [" + path + "] of type [scaled_float] requires [scaling_factor]");
+    }
     return result;
+  }
+
+  static boolean takesIgnoreMalformed(FieldType type) {
+    return type.isNumber()
+        || type == FieldType.DATE
+        || type == FieldType.GEO_POINT
+        || type == FieldType.IP;
   }
 
   private static boolean isSupported(FieldType type, String parameter, JsonNode value) {
     boolean isNumber = type.isNumber();
     return switch (parameter) {
-      case "type", "index", "store", "meta" -> true;
+      case "type", "index", "store", "meta", SOURCE_HINT -> true;
       case "fields" -> type != FieldType.GEO_POINT;
       case "doc_values" -> type != FieldType.TEXT;
       case "null_value" -> value.isValueNode() && (type.isStoredAsTerm() || type.isStoredAsLong());
@@ -179,8 +209,7 @@ final class MappingNormalizer {
       case "norms" -> formatValue(value).equals(String.valueOf(type == FieldType.TEXT));
       case "format" -> type == FieldType.DATE;
       case "coerce" -> isNumber;
-      case "ignore_malformed" ->
-          isNumber || type == FieldType.DATE || type == FieldType.GEO_POINT || type == FieldType.IP;
+      case "ignore_malformed" -> takesIgnoreMalformed(type);
       default -> false;
     };
   }
@@ -190,6 +219,15 @@ final class MappingNormalizer {
     return switch (name) {
       case "type", "null_value" -> value;
       case "meta" -> requireObject(name, value);
+      case SOURCE_HINT -> normalizeSourceHint(value);
+      case "scaling_factor" -> {
+        double factor = value.asDouble(Double.NaN);
+        if (!(factor > 0 && Double.isFinite(factor) && Double.isFinite(1 / factor))) {
+          throw createParsingError(
+              "[scaling_factor] must be a positive number, got [" + text + "]");
+        }
+        yield DoubleNode.valueOf(factor);
+      }
       case "fields" -> normalizeMultiFields(path, requireObject(name, value));
       case "format" -> StringNode.valueOf(DateFormat.of(text).getPattern());
       case "analyzer", "search_analyzer" -> {
@@ -222,6 +260,14 @@ final class MappingNormalizer {
       result.set(name, normalizeLeaf(path + "." + name, entry.getValue(), false));
     }
     return MappingMerger.sortProperties(result);
+  }
+
+  private static JsonNode normalizeSourceHint(JsonNode value) {
+    if (!Set.of("none", "arrays", "all").contains(formatValue(value))) {
+      throw createParsingError(
+          "[" + SOURCE_HINT + "] must be none, arrays or all, got [" + value + "]");
+    }
+    return value;
   }
 
   private static JsonNode normalizeBoolean(String name, JsonNode value) {

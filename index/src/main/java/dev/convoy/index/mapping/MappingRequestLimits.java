@@ -61,7 +61,7 @@ public final class MappingRequestLimits {
 
   /** As in OpenSearch, only numbers and booleans are checked. */
   private static void checkNullValue(String path, JsonNode definition) {
-    FieldType type = FieldType.findByJsonName(MappingNormalizer.getTypeName(definition));
+    FieldType type = DeclaredType.findIndexedType(MappingNormalizer.getTypeName(definition));
     if (type == null || !definition.hasNonNull("null_value")) {
       return;
     }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.ClusterInfo;
 import java.time.Instant;
 import java.time.ZoneId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MappingTest {
   private static final Mapping BASE =
@@ -61,12 +63,29 @@ class MappingTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'properties':{'a.b':{'type':'nested'}}}",
+        "{'properties':{'a':{'type':'text','fields':{'b':{'type':'wildcard'}}}}}",
+        "{'properties':{'a':{'type':'long','synthetic_source_keep':'none'}}}",
+        "{'dynamic_templates':[{'t':{'mapping':{'type':'match_only_text'}}}]}"
+      })
+  void typesOfExportedTemplatesWaitForTheUpgrade(String json) {
+    Mapping mapping = Mapping.parse(toJson(json));
+    assertThatExceptionOfType(ConvoyException.class)
+        .isThrownBy(
+            () -> mapping.checkFeatureLevel(ClusterInfo.newBuilder().setFeatureLevel(3).build()))
+        .withMessageContaining("until every node has been upgraded");
+    mapping.checkFeatureLevel(ClusterInfo.newBuilder().setFeatureLevel(4).build());
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',
       textBlock =
           """
-      {'properties':{'a':{'type':'nested'}}} | nested
+      {'properties':{'a':{'type':'nested','include_in_parent':true}}} | include_in_parent
       {'properties':{'a':{'type':'keyword','copy_to':'b'}}} | copy_to
       {'properties':{'a':{'type':'keyword','ignore_above':-1}}} | ignore_above
       {'properties':{'a':{'type':'text','analyzer':'klingon'}}} | klingon

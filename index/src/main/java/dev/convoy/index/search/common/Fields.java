@@ -6,6 +6,7 @@ import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.mapping.Rounding;
 import dev.convoy.model.ConvoyException;
 import java.util.EnumSet;
 import java.util.List;
@@ -27,7 +28,9 @@ public final class Fields {
   /** Returns a field to sort or aggregate on, or null if it is unmapped. */
   public static @Nullable MappedField findDocValuesField(Mapping mapping, String name) {
     MappedField field = findField(mapping, name);
-    if (field == null ? Mapping.isMetadataField(name) : !hasDocValues(field)) {
+    if (field == null
+        ? Mapping.isMetadataField(name) || mapping.isInFlattenedField(name)
+        : !hasDocValues(field)) {
       throw ConvoyException.illegalArgument(
           "field [%s] has no doc values to sort or aggregate on; use a keyword field instead"
               .formatted(name));
@@ -60,6 +63,7 @@ public final class Fields {
         format,
         Analyzers.STANDARD,
         Analyzers.STANDARD,
+        Rounding.NONE,
         true,
         false,
         null,

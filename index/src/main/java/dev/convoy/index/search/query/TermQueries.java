@@ -8,6 +8,7 @@ import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.mapping.ObjectField;
+import dev.convoy.index.mapping.Rounding;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
@@ -193,7 +194,9 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
                   lower.inclusive,
                   upper.inclusive));
       case GEO_POINT -> throw Fields.createTypeError(field, "range");
-      default -> createNumericRange(lookup.addTargetFormats(field), lower, upper);
+      default ->
+          createNumericRange(
+              lookup.addTargetFormats(field), roundBound(field, lower), roundBound(field, upper));
     };
   }
 
@@ -380,11 +383,25 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
 
   private Query createNumericTerm(MappedField field, String text, boolean lenient) {
     try {
-      return createNumericRange(field, new Bound(text, true), new Bound(text, true));
+      var bound = new Bound(roundValue(field, text), true);
+      return createNumericRange(field, bound, bound);
     } catch (ConvoyException invalid) {
       reportInvalidTerm(field.name(), text, invalid, lenient);
       return MatchNoDocsQuery.INSTANCE;
     }
+  }
+
+  private static String roundValue(MappedField field, String text) {
+    return field.rounding() instanceof Rounding.Exact
+        ? text
+        : Double.toString(field.rounding().roundValue(ValueParser.parseDouble(field.name(), text)));
+  }
+
+  /** As in OpenSearch, a bound is rounded for a {@code scaled_float} but not for a half one. */
+  private static Bound roundBound(MappedField field, Bound bound) {
+    return bound.text != null && field.rounding() instanceof Rounding.Scaled
+        ? new Bound(roundValue(field, bound.text), bound.inclusive)
+        : bound;
   }
 
   /** No document has a term that the type of its field cannot hold. */

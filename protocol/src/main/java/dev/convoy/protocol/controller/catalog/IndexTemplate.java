@@ -26,6 +26,7 @@ public record IndexTemplate(
     long priority,
     boolean createsStream,
     List<String> componentNames,
+    List<String> optionalComponentNames,
     TemplateContent ownContent) {
   /** Replaced and deleted templates that the cache may hold. One can take megabytes. */
   private static final int MAX_OBSOLETE_TEMPLATES = 4;
@@ -78,14 +79,22 @@ public record IndexTemplate(
             "priority",
             "version",
             "_meta",
-            "composed_of");
+            "composed_of",
+            "ignore_missing_component_templates",
+            "allow_auto_create",
+            "deprecated");
+    JsonFields.checkOneOf(body, "allow_auto_create", "true");
     List<String> patterns = JsonFields.getStrings(body, "index_patterns");
     if (patterns.isEmpty()) {
       throw new ConvoyException(
           ErrorCode.REQUEST_VALIDATION, "Validation Failed: 1: index patterns are missing;");
     }
     patterns.forEach(pattern -> Names.checkResourceName(pattern.replace('*', 'x')));
-    JsonNode dataStream = JsonFields.getObject(body, "data_stream", "timestamp_field");
+    JsonNode dataStream =
+        JsonFields.getObject(
+            body, "data_stream", "timestamp_field", "hidden", "allow_custom_routing");
+    JsonFields.checkOneOf(dataStream, "hidden", "false");
+    JsonFields.checkOneOf(dataStream, "allow_custom_routing", "false");
     for (String field :
         JsonFields.getStrings(
             JsonFields.getObject(dataStream, "timestamp_field", "name"), "name")) {
@@ -102,6 +111,7 @@ public record IndexTemplate(
         Settings.parseInteger("priority", priority, 0, Long.MAX_VALUE),
         dataStream.isObject(),
         JsonFields.getStrings(body, "composed_of"),
+        JsonFields.getStrings(body, "ignore_missing_component_templates"),
         TemplateContent.parse(body));
   }
 
@@ -110,6 +120,9 @@ public record IndexTemplate(
     TemplateContent content = TemplateContent.EMPTY;
     for (String componentName : componentNames) {
       Resource component = state.findResource(Resource.Kind.COMPONENT_TEMPLATE, componentName);
+      if (component == null && optionalComponentNames.contains(componentName)) {
+        continue;
+      }
       if (component == null) {
         throw new ConvoyException(
             ErrorCode.INVALID_INDEX_TEMPLATE,

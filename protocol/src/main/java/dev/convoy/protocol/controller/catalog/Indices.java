@@ -282,7 +282,7 @@ public final class Indices {
   }
 
   private static boolean isObjectField(JsonNode definition) {
-    return definition.path("type").asString("object").equals("object");
+    return List.of("object", "nested").contains(definition.path("type").asString("object"));
   }
 
   /** Merges object fields recursively and replaces every other field and parameter. */

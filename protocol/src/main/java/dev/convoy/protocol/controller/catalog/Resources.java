@@ -50,10 +50,12 @@ public final class Resources {
       case INDEX_TEMPLATE -> {
         IndexTemplate template = IndexTemplate.parse(resource);
         TemplateContent.validateSettings(resource);
+        ExportedKeys.checkCapability(transaction.getCluster(), resource);
         checkTemplate(transaction, template);
       }
       case LIFECYCLE_POLICY -> {
         LifecyclePolicy.validate(resource.getJson());
+        ExportedKeys.checkCapability(transaction.getCluster(), resource);
         RetentionHolds.releaseIndices(transaction, resource.getName());
         new LifecyclePolicies(transaction.getState()).checkUsers(resource.getName());
       }
@@ -62,6 +64,7 @@ public final class Resources {
       case COMPONENT_TEMPLATE -> {
         TemplateContent content = TemplateContent.parseComponent(resource);
         TemplateContent.validateSettings(resource);
+        ExportedKeys.checkCapability(transaction.getCluster(), resource);
         Indices.buildMapping(transaction, content, false);
         checkTemplatesComposedOf(transaction, resource);
       }

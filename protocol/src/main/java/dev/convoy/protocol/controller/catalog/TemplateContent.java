@@ -53,7 +53,12 @@ public record TemplateContent(
   public static TemplateContent parseComponent(Resource component) {
     return parse(
         JsonFields.parseObject(
-            component.getJson(), "component_template", "template", "version", "_meta"));
+            component.getJson(),
+            "component_template",
+            "template",
+            "version",
+            "_meta",
+            "deprecated"));
   }
 
   TemplateContent overrideWith(TemplateContent later) {

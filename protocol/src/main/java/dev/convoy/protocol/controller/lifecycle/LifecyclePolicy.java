@@ -34,10 +34,21 @@ public record LifecyclePolicy(
     parseRollover(phases);
     parseRetentionMillis(phases);
     // set_priority orders recoveries in Elasticsearch and changes no result.
-    JsonNode setPriority = getAction(phases.at("/hot/actions"), "set_priority", "priority");
-    if (setPriority.hasNonNull("priority")) {
-      parseLimit(setPriority, "priority", Quantities::parseCount);
+    // Rolled-over indices are merged anyway.
+    checkNeutralActions(phases.at("/hot/actions"));
+    for (String name : List.of("warm", "cold")) {
+      JsonNode phase = JsonFields.getObject(phases, name, "min_age", "actions");
+      parseLimit(phase, "min_age", LifecyclePolicy::parseMillis);
+      checkNeutralActions(JsonFields.getObject(phase, "actions", "set_priority", "forcemerge"));
     }
+  }
+
+  private static void checkNeutralActions(JsonNode actions) {
+    parseLimit(getAction(actions, "set_priority", "priority"), "priority", Quantities::parseCount);
+    parseLimit(
+        getAction(actions, "forcemerge", "max_num_segments", "index_codec"),
+        "max_num_segments",
+        LifecyclePolicy::parseCount);
   }
 
   /**
@@ -101,8 +112,8 @@ public record LifecyclePolicy(
 
   private static JsonNode parsePhases(String json) {
     JsonNode body = JsonFields.parseObject(json, "lifecycle policy", "policy");
-    JsonNode policy = JsonFields.getObject(body, "policy", "phases", "_meta");
-    JsonNode phases = JsonFields.getObject(policy, "phases", "hot", "delete");
+    JsonNode policy = JsonFields.getObject(body, "policy", "phases", "_meta", "deprecated");
+    JsonNode phases = JsonFields.getObject(policy, "phases", "hot", "warm", "cold", "delete");
     if (!phases.isObject()) {
       throw ConvoyException.illegalArgument("a lifecycle policy requires [policy.phases]");
     }
@@ -117,7 +128,7 @@ public record LifecyclePolicy(
     }
     JsonNode rollover =
         getAction(
-            JsonFields.getObject(hot, "actions", "rollover", "set_priority"),
+            JsonFields.getObject(hot, "actions", "rollover", "set_priority", "forcemerge"),
             "rollover",
             "max_age",
             "max_docs",

@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller.settings;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.Wildcards;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -24,6 +25,9 @@ public final class IndexSettings {
   public static final String ERASURE_DELAY = "index.compaction.erasure_delay";
   public static final String FIELD_LIMIT = "index.mapping.total_fields.limit";
   public static final String DEPTH_LIMIT = "index.mapping.depth.limit";
+  private static final String IGNORE_MALFORMED = "index.mapping.ignore_malformed";
+  private static final String DEFAULT_FIELD = "index.query.default_field";
+  private static final String TIER_PREFERENCE = "index.routing.allocation.include._tier_preference";
   public static final int DEFAULT_VOTER_COUNT = 3;
   public static final int MAX_SHARD_COUNT = 1024;
 
@@ -46,6 +50,10 @@ public final class IndexSettings {
           Map.entry(FIELD_LIMIT, POSITIVE),
           Map.entry(DEPTH_LIMIT, POSITIVE),
           Map.entry("index.max_result_window", Settings.requireInteger(1, MAX_RESULT_WINDOW)),
+          Map.entry(DEFAULT_FIELD, Settings.requireOneOf("*")),
+          Map.entry(IGNORE_MALFORMED, Settings.requireOneOf("true", "false")),
+          // Every node is of one tier.
+          Map.entry(TIER_PREFERENCE, (_, _) -> {}),
           // Accepted without effect: writes are always synced, searchable at once and compressed.
           Map.entry(
               "index.refresh_interval",
@@ -111,10 +119,20 @@ public final class IndexSettings {
     return expanded.build();
   }
 
-  /** Refuses the settings that a node of the initial feature level could not load. */
+  /** Refuses the settings that a node of an earlier feature level could not load. */
   public static void checkFeatureLevel(ClusterInfo cluster, Map<String, String> settings) {
+    checkCapability(cluster, settings);
     for (String key : List.of(SORT_FIELD, SEAL_DELAY, ERASURE_DELAY)) {
       if (settings.containsKey(key) && !FeatureLevel.BRANCHES.isActive(cluster)) {
+        throw Settings.createError(
+            "setting [%s] is available once every node is upgraded".formatted(key));
+      }
+    }
+  }
+
+  public static void checkCapability(ClusterInfo cluster, Map<String, String> settings) {
+    for (String key : List.of(IGNORE_MALFORMED, DEFAULT_FIELD, TIER_PREFERENCE)) {
+      if (settings.containsKey(key) && !Capability.EXPORTED_TEMPLATES.isActive(cluster)) {
         throw Settings.createError(
             "setting [%s] is available once every node is upgraded".formatted(key));
       }

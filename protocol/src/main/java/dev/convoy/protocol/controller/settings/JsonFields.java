@@ -38,6 +38,11 @@ public final class JsonFields {
         .toList();
   }
 
+  /** Fails unless field {@code name} is absent or holds one of {@code values}. */
+  public static void checkOneOf(JsonNode parent, String name, String... values) {
+    getStrings(parent, name).forEach(value -> Settings.requireOneOf(values).validate(name, value));
+  }
+
   public static String formatScalar(String name, JsonNode value) {
     if (!value.isValueNode() || value.isNull()) {
       throw createParseError(

@@ -144,7 +144,7 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
       capabilities.put(
           field.name(),
           new Capability(
-              field.type().getJsonName(),
+              mapping.getParameter(field, "type").asString(),
               field.indexed(),
               Fields.hasDocValues(field),
               mapping.getParameter(field, "meta")));
