@@ -18,7 +18,7 @@ public enum Capability {
   /** A follower outside a group grants read leases of 8 s, and waits as long after a boot. */
   LONG_READ_LEASES(FeatureLevel.CAPABILITIES),
 
-  /** Aliases have {@code write_flags}. */
+  /** An alias can have a write index, which makes its JSON an object. */
   WRITE_ALIASES(FeatureLevel.CAPABILITIES),
 
   /** The field types, settings and keys that templates and policies of Elasticsearch have. */

@@ -18,7 +18,7 @@ public final class BulkItem {
 
   private static final int MAX_ID_BYTES = 512;
 
-  private final String target;
+  private String target;
   private final long indexUuid;
   private final WriteItem write;
   private @Nullable Destination destination;
@@ -29,7 +29,10 @@ public final class BulkItem {
   /** The shard that gave an item its result. {@code shardId} is the one of its generated ids. */
   public record Destination(String indexName, ShardId shardId, int voterCount) {}
 
-  /** {@code target} is an index or a stream. An invalid combination of options fails the item. */
+  /**
+   * {@code target} is an index, a stream or an alias. An invalid combination of options fails the
+   * item.
+   */
   public BulkItem(String target, WriteItem write) {
     this(target, ANY_INDEX, write);
   }
@@ -93,6 +96,11 @@ public final class BulkItem {
   public void complete(WriteResult newResult, @Nullable Destination newDestination) {
     result = newResult;
     destination = newDestination;
+  }
+
+  /** Replaces an alias by its member, for all later steps and retries. */
+  void resolveAlias(String member) {
+    target = member;
   }
 
   /** Lets an item that is known not to be stored run again. */

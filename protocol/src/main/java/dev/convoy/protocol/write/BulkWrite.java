@@ -11,6 +11,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Resource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,6 +109,7 @@ public final class BulkWrite {
   }
 
   public void start() {
+    resolveAliases();
     new ItemOrder(host.getState()).propagateFailures(request.items);
     resetDeadline();
     startStep();
@@ -125,6 +127,29 @@ public final class BulkWrite {
               "the stream's new write index was not known before the timeout"));
     } else if (outdatedState != null && host.getState().version() != outdatedState.version()) {
       startStep();
+    }
+  }
+
+  /**
+   * Binds all items of an alias to one member, so that a swap cannot reorder or duplicate them. A
+   * follower's mirror of an alias may be outdated, so it leaves that to the leader.
+   */
+  private void resolveAliases() {
+    ClusterState state = host.getState();
+    Map<String, WriteTarget> targets = new HashMap<>();
+    for (BulkItem item : request.items) {
+      if (item.getResult() == null
+          && item.getIndexUuid() == BulkItem.ANY_INDEX
+          && state.findResource(Resource.Kind.ALIAS, item.getTarget()) != null) {
+        try {
+          targets
+              .computeIfAbsent(
+                  item.getTarget(), name -> new WriteTarget(state, name, request.access))
+              .resolveAlias(item);
+        } catch (ConvoyException refusal) {
+          item.fail(refusal);
+        }
+      }
     }
   }
 

@@ -5,11 +5,13 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.catalog.BackingIndexNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,11 +87,12 @@ final class ItemOrder {
   }
 
   private DocumentKey createKey(BulkItem item) {
-    IndexInfo index = state.indicesByName().get(item.getTarget());
+    String name =
+        Objects.requireNonNullElse(
+            Aliases.findWriteTarget(state, item.getTarget()), item.getTarget());
+    IndexInfo index = state.indicesByName().get(name);
     return new DocumentKey(
-        index == null
-            ? BackingIndexNames.parseStreamName(item.getTarget())
-            : ClusterState.getAccessName(index),
+        index == null ? BackingIndexNames.parseStreamName(name) : ClusterState.getAccessName(index),
         item.getWrite().id());
   }
 }

@@ -13,4 +13,9 @@ public interface WriteAccess {
    * @param onlyAdds see {@link WriteItem#onlyAdds}
    */
   boolean permitsWrite(String accessName, boolean onlyAdds);
+
+  /** Returns whether the permitted names are those that a follower found in its own catalog. */
+  default boolean isForwarded() {
+    return false;
+  }
 }

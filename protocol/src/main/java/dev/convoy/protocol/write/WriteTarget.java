@@ -13,6 +13,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.catalog.BackingIndexNames;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.leadership.Leadership;
@@ -34,6 +35,8 @@ final class WriteTarget {
 
   private final ClusterState state;
   private final String name;
+  private final WriteAccess access;
+  private final @Nullable String aliasMember;
   private final boolean mayAdd;
   private final boolean mayChange;
   private final @Nullable IndexInfo index;
@@ -49,6 +52,8 @@ final class WriteTarget {
             ? state.indicesByName().get(name)
             : state.indices().get(stream.getIndexUuids(stream.getIndexUuidsCount() - 1));
     String accessName = index == null ? name : ClusterState.getAccessName(index);
+    this.access = access;
+    this.aliasMember = index == null ? Aliases.findWriteTarget(state, name) : null;
     this.mayChange = access.permitsWrite(accessName, false);
     this.mayAdd = mayChange || access.permitsWrite(accessName, true);
   }
@@ -75,6 +80,47 @@ final class WriteTarget {
     return write.onlyAdds() ? mayAdd : mayChange;
   }
 
+  /**
+   * Points {@code item} at the member that takes this alias's writes, or throws the item's error.
+   * It needs the privilege on both names. {@link #getWritableIndex} refuses an item that stays
+   * unchanged.
+   */
+  void resolveAlias(BulkItem item) {
+    if (aliasMember == null || !isPermitted(item.getWrite())) {
+      return;
+    }
+    if (!access.permitsWrite(aliasMember, item.getWrite().onlyAdds())) {
+      throw access.isForwarded()
+          ? ConvoyException.shardUnavailable(
+              "the follower does not know the write index of alias [" + name + "] yet")
+          : new ConvoyException(
+              ErrorCode.ACCESS_DENIED,
+              "the credential lacks the [write] privilege on the write index of alias ["
+                  + name
+                  + "]");
+    }
+    if (!isMirroredAlias()) {
+      item.resolveAlias(aliasMember);
+    }
+  }
+
+  private ConvoyException createAliasError() {
+    if (isMirroredAlias()) {
+      return Following.createWriteError(state.cluster(), name);
+    }
+    return aliasMember != null
+        ? ConvoyException.shardUnavailable("alias [" + name + "] changed during the request")
+        : ConvoyException.illegalArgument(
+            "no write index is defined for alias ["
+                + name
+                + "]; set [is_write_index] on one of its members");
+  }
+
+  private boolean isMirroredAlias() {
+    Resource alias = state.findResource(Resource.Kind.ALIAS, name);
+    return alias != null && alias.getFollowed() && !Leadership.isLeader(state.cluster());
+  }
+
   /** Returns the index that takes {@code write}, or throws the item's error. */
   IndexInfo getWritableIndex(WriteItem write) {
     if (!isPermitted(write)) {
@@ -88,10 +134,7 @@ final class WriteTarget {
       throw WriteErrors.createOutstandingTailError(name);
     }
     if (index == null) {
-      throw isAlias()
-          ? ConvoyException.illegalArgument(
-              "alias [" + name + "] takes no writes; name one of its indices or streams")
-          : ConvoyException.indexNotFound(name);
+      throw isAlias() ? createAliasError() : ConvoyException.indexNotFound(name);
     }
     if (Following.isReadOnly(state.cluster(), index)) {
       throw Following.createWriteError(state.cluster(), name);

@@ -15,6 +15,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.model.proto.LeaderWriteResponse;
+import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ForwardedWrite;
 import java.io.UncheckedIOException;
@@ -26,6 +27,8 @@ import java.util.Set;
 
 /** The payloads of {@code LEADER_WRITE}. */
 public final class LeaderWriteCodec {
+  private static final String ANY_NAME = "*";
+
   private LeaderWriteCodec() {}
 
   /** Every item must have passed the access check under {@code options}. */
@@ -61,6 +64,15 @@ public final class LeaderWriteCodec {
         String accessName = index == null ? item.getTarget() : ClusterState.getAccessName(index);
         if (options.permitsWrite(accessName, write.onlyAdds())) {
           request.addPermittedNames(accessName);
+          if (index == null && !state.streams().containsKey(accessName)) {
+            // The leader resolves an alias, possibly to a member that this cluster has yet to see.
+            String member = Aliases.findWriteTarget(state, accessName);
+            if (options.permitsWrite(ANY_NAME, false)) {
+              request.addPermittedNames(ANY_NAME);
+            } else if (member != null && options.permitsWrite(member, write.onlyAdds())) {
+              request.addPermittedNames(member);
+            }
+          }
           if (!accessName.equals(item.getTarget())) {
             // A leader that has deleted the backing index checks that index's own name.
             request.addPermittedNames(item.getTarget());
@@ -97,10 +109,14 @@ public final class LeaderWriteCodec {
   }
 
   public static WriteOptions decodeOptions(LeaderWriteRequest request) {
+    Set<String> names = Set.copyOf(request.getPermittedNamesList());
     return new WriteOptions(
         Duration.ofMillis(request.getTimeoutMillis()),
         request.getRefresh(),
-        Set.copyOf(request.getPermittedNamesList())::contains);
+        names.contains(ANY_NAME) ? _ -> true : names::contains,
+        () -> {},
+        null,
+        true);
   }
 
   public static byte[] encodeResponse(List<BulkItem> items, CheckpointToken token) {

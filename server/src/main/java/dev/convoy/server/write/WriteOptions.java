@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param permittedNames the indices and streams that the caller may write to
  * @param credentialCheck throws if the caller's credential is no longer valid
  * @param forwardedCredential the key that the leader must still have if the write is forwarded
+ * @param isForwarded whether a follower has forwarded the write
  */
 public record WriteOptions(
     Duration timeout,
     boolean refresh,
     Predicate<String> permittedNames,
     Runnable credentialCheck,
-    @Nullable ForwardedCredential forwardedCredential)
+    @Nullable ForwardedCredential forwardedCredential,
+    boolean isForwarded)
     implements WriteAccess {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
   private static final Set<String> NEUTRAL_QUERY_PARAMETERS =
@@ -45,7 +47,7 @@ public record WriteOptions(
 
   /** Creates the options of a write whose credential, if any, another cluster checks. */
   public WriteOptions(Duration timeout, boolean refresh, Predicate<String> permittedNames) {
-    this(timeout, refresh, permittedNames, () -> {}, null);
+    this(timeout, refresh, permittedNames, () -> {}, null, false);
   }
 
   public static WriteOptions fromRequest(RestRequest request) {
@@ -60,7 +62,8 @@ public record WriteOptions(
         "wait_for".equals(request.findParameter("refresh")) || request.getBoolean("refresh", false),
         request.permittedNames(),
         request.context()::checkCredential,
-        request.context().findForwardedCredential());
+        request.context().findForwardedCredential(),
+        false);
   }
 
   /** Returns whether the response reports {@code forced_refresh}. */

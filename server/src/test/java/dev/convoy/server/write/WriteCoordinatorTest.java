@@ -294,7 +294,8 @@ class WriteCoordinatorTest {
             throw new ConvoyException(ErrorCode.UNAUTHENTICATED, "revoked");
           }
         };
-    var options = new WriteOptions(Duration.ofSeconds(20), false, _ -> true, credentialCheck, null);
+    var options =
+        new WriteOptions(Duration.ofSeconds(20), false, _ -> true, credentialCheck, null, false);
     items = BulkParser.parse("{\"index\":{}}\n{}\n".getBytes(UTF_8), "plain", 1);
     metadata.setCatalogLease(false);
     completion = createForwarder().write(items, options, Runnable::run);

@@ -29,7 +29,7 @@ class FollowedCatalogTest {
     home.post("/events-a/_doc", EVENT);
     home.post("/events-a/_rollover", null);
     home.post("/events-a/_doc", EVENT);
-    assertError(home.send("POST", "/all/_doc", EVENT), 400, "takes no writes");
+    assertError(home.send("PUT", "/all/_doc/1", EVENT), 400, "op_type of create");
     waitForCount(east, 2);
     assertError(east.send("DELETE", "/events-a/_alias/all", null), 403, "home");
 

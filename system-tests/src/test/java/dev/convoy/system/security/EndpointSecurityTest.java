@@ -123,6 +123,21 @@ class EndpointSecurityTest {
   }
 
   @Test
+  void writeThroughAnAliasNeedsThePrivilegeOnBothNames() {
+    for (String pattern : List.of("events-*", RESTRICTED_INDEX)) {
+      assertThat(createKey(pattern, "write").send("POST", "/events-alias/_doc", "{}").status())
+          .isEqualTo(403);
+    }
+  }
+
+  @Test
+  void shipperCanCheckTheHealthWithoutSeeingAnIndex() {
+    assertThat(
+            createKey("*", "create_doc").get("/_cluster/health?level=indices").required("indices"))
+        .isEmpty();
+  }
+
+  @Test
   void namesAndContextsInARequestBodyAreCheckedToo() {
     RestClient client = createKey("events-*", "admin");
     JsonNode scroll = home.admin().get("/payroll/_search?scroll=5m&size=1");

@@ -18,14 +18,20 @@ import dev.convoy.protocol.controller.settings.JsonFields;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.Transaction;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Names for reading several streams or indices. Followers mirror them like templates. */
+/**
+ * Names for reading several streams or indices, and for writing to one of them. Followers mirror
+ * them like templates.
+ */
 public final class Aliases {
   private static final System.Logger LOGGER = System.getLogger(Aliases.class.getName());
 
@@ -33,7 +39,7 @@ public final class Aliases {
 
   /** Returns the names that {@code alias} stands for. A follower may lack some of them. */
   public static List<String> listTargets(Resource alias) {
-    return List.of(Json.MAPPER.readValue(alias.getJson(), String[].class));
+    return List.copyOf(readMembers(alias).keySet());
   }
 
   /**
@@ -43,6 +49,67 @@ public final class Aliases {
   public static boolean hasTarget(ClusterState state, Resource alias, String target) {
     IndexInfo index = Names.findNewestIndex(state, target);
     return index != null && (!alias.getFollowed() || (index.hasFollow() && !index.getFromJoiner()));
+  }
+
+  /** Returns the {@code is_write_index} of a member, or null if it has none. */
+  private static @Nullable Boolean findWriteFlag(ClusterState state, String alias, String target) {
+    Resource resource = state.findResource(Resource.Kind.ALIAS, alias);
+    return resource == null ? null : readMembers(resource).get(target);
+  }
+
+  /**
+   * Returns the member that takes the writes to {@code name}, or null if that is no alias or has no
+   * such member. Only a merge leaves two members with the flag. The later change then wins.
+   */
+  public static @Nullable String findWriteTarget(ClusterState state, String name) {
+    Resource alias = state.findResource(Resource.Kind.ALIAS, name);
+    if (alias == null || Names.isUsed(state, name)) {
+      return null;
+    }
+    String flagged =
+        listFlaggedTargets(alias).stream()
+            .max(
+                Comparator.comparing(
+                    target -> CatalogChanges.getOrigin(state, ChangeKeys.forAlias(name, target)),
+                    CatalogMarks.ORIGIN_ORDER))
+            .orElse(null);
+    if (flagged != null) {
+      return flagged;
+    }
+    SortedMap<String, @Nullable Boolean> members = readMembers(alias);
+    return members.size() == 1 && members.get(members.firstKey()) == null
+        ? members.firstKey()
+        : null;
+  }
+
+  private static List<String> listFlaggedTargets(Resource alias) {
+    return readMembers(alias).entrySet().stream()
+        .filter(member -> Boolean.TRUE.equals(member.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns each member's {@code is_write_index}, which is null if it was not set. */
+  public static SortedMap<String, @Nullable Boolean> readMembers(Resource alias) {
+    SortedMap<String, @Nullable Boolean> members = new TreeMap<>();
+    JsonNode json = Json.MAPPER.readTree(alias.getJson());
+    if (json.isArray()) {
+      json.forEach(target -> members.put(target.stringValue(), null));
+    } else {
+      json.forEachEntry(
+          (target, flag) -> members.put(target, flag.isNull() ? null : flag.booleanValue()));
+    }
+    return members;
+  }
+
+  /** Without flags the JSON is an array of names, which nodes of every feature level read. */
+  private static Resource createAlias(String name, SortedMap<String, @Nullable Boolean> members) {
+    boolean hasFlags = members.values().stream().anyMatch(Objects::nonNull);
+    return Resource.newBuilder()
+        .setKind(Resource.Kind.ALIAS)
+        .setName(name)
+        .setJson(Json.MAPPER.writeValueAsString(hasFlags ? members : members.keySet()))
+        .build();
   }
 
   /**
@@ -89,7 +156,65 @@ public final class Aliases {
         changeTarget(transaction, change.getAlias(), change.getTarget(), false);
       } else {
         addTarget(transaction, change.getAlias(), change.getTarget());
+        setWriteFlag(
+            transaction.getState(),
+            change.getAlias(),
+            change.getTarget(),
+            change.hasIsWriteIndex() ? change.getIsWriteIndex() : null,
+            updated -> Resources.put(transaction, updated));
       }
+    }
+    // One request may move the flag in either order.
+    request.getChangesList().stream()
+        .filter(UpdateAliases.Change::getIsWriteIndex)
+        .map(UpdateAliases.Change::getAlias)
+        .distinct()
+        .forEach(alias -> checkOneWriteTarget(transaction.getState(), alias));
+  }
+
+  private static void checkOneWriteTarget(ClusterState state, String name) {
+    Resource alias = state.findResource(Resource.Kind.ALIAS, name);
+    if (alias != null && listFlaggedTargets(alias).size() > 1) {
+      throw ConvoyException.illegalArgument(
+          "alias [%s] has more than one write index %s".formatted(name, listFlaggedTargets(alias)));
+    }
+  }
+
+  /**
+   * Gives {@code target} the membership and the flag that {@code sourceTarget} has in {@code
+   * source}.
+   */
+  public static void copyMember(
+      Transaction transaction,
+      String alias,
+      String target,
+      ClusterState source,
+      String sourceTarget) {
+    forceTarget(
+        transaction,
+        alias,
+        target,
+        CatalogChanges.listAliasTargets(source, alias).contains(sourceTarget));
+    setWriteFlag(
+        transaction.getState(),
+        alias,
+        target,
+        findWriteFlag(source, alias, sourceTarget),
+        transaction::putResource);
+  }
+
+  /** {@code flag} must be null unless {@code target} is a member. */
+  private static void setWriteFlag(
+      ClusterState state,
+      String name,
+      String target,
+      @Nullable Boolean flag,
+      Consumer<Resource> putAlias) {
+    Resource alias = state.findResource(Resource.Kind.ALIAS, name);
+    if (alias != null && !Objects.equals(flag, readMembers(alias).get(target))) {
+      SortedMap<String, @Nullable Boolean> members = readMembers(alias);
+      members.put(target, flag);
+      putAlias.accept(createAlias(name, members));
     }
   }
 
@@ -176,11 +301,7 @@ public final class Aliases {
       CatalogChange change = CatalogChanges.getChange(before, key);
       if (CatalogMarks.ORIGIN_ORDER.compare(change.getOrigin(), tombstone) > 0) {
         String alias = ChangeKeys.parse(key).item();
-        forceTarget(
-            transaction,
-            alias,
-            target,
-            CatalogChanges.listAliasTargets(before, alias).contains(target));
+        copyMember(transaction, alias, target, before, target);
         transaction.putChange(change);
       }
     }
@@ -230,15 +351,17 @@ public final class Aliases {
       boolean included,
       Consumer<Resource> putAlias,
       Consumer<Resource> deleteAlias) {
-    Set<String> targets = new TreeSet<>(CatalogChanges.listAliasTargets(state, alias));
-    if (!(included ? targets.add(target) : targets.remove(target))) {
+    Resource current = state.findResource(Resource.Kind.ALIAS, alias);
+    SortedMap<String, @Nullable Boolean> members =
+        current == null ? new TreeMap<>() : readMembers(current);
+    if (members.containsKey(target) == included) {
       return;
     }
-    Resource.Builder updated = Resource.newBuilder().setKind(Resource.Kind.ALIAS).setName(alias);
-    if (targets.isEmpty()) {
-      deleteAlias.accept(updated.build());
+    if (included) {
+      members.put(target, null);
     } else {
-      putAlias.accept(updated.setJson(Json.MAPPER.writeValueAsString(targets)).build());
+      members.remove(target);
     }
+    (members.isEmpty() ? deleteAlias : putAlias).accept(createAlias(alias, members));
   }
 }

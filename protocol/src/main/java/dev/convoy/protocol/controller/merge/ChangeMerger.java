@@ -130,11 +130,7 @@ final class ChangeMerger {
         }
         // An index that has the alias's name hides it, but may be about to be deleted.
         String sourceTarget = ChangeKeys.parse(original.getKey()).owner();
-        Aliases.forceTarget(
-            transaction,
-            key.item(),
-            key.owner(),
-            CatalogChanges.listAliasTargets(source, key.item()).contains(sourceTarget));
+        Aliases.copyMember(transaction, key.item(), key.owner(), source, sourceTarget);
         yield true;
       }
     };

@@ -8,10 +8,12 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.model.proto.UpdateAliases;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.settings.Settings;
 import dev.convoy.server.admin.Deletions;
 import dev.convoy.server.admin.HealthMonitor;
+import dev.convoy.server.api.catalog.AliasEndpoints;
 import dev.convoy.server.api.catalog.CatalogEndpoints;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Creates and deletes indices. */
 final class IndexEndpoints {
@@ -59,6 +62,18 @@ final class IndexEndpoints {
     checkWaitParameters(request);
     JsonNode body = request.parseBody();
     RequestBodies.checkKeys("create index", body, "settings", "mappings", "aliases");
+    UpdateAliases.Builder flags = UpdateAliases.newBuilder();
+    body.path("aliases")
+        .forEachEntry(
+            (alias, options) -> {
+              if (options instanceof ObjectNode object && object.has(AliasEndpoints.WRITE_FLAG)) {
+                flags.addChanges(
+                    AliasEndpoints.parseAddition(metadata.getState(), object)
+                        .setAlias(alias)
+                        .setTarget(name));
+                object.remove(AliasEndpoints.WRITE_FLAG);
+              }
+            });
     CreateIndex.Builder creation =
         CreateIndex.newBuilder()
             .setName(name)
@@ -73,8 +88,12 @@ final class IndexEndpoints {
     if (body.hasNonNull("mappings")) {
       creation.setMappingJson(MappingSizeLimit.checkMapping(body.path("mappings")).toString());
     }
+    var command = Command.newBuilder().setCreateIndex(creation);
     return CatalogEndpoints.submitCommands(
-            metadata, List.of(Command.newBuilder().setCreateIndex(creation)))
+            metadata,
+            flags.getChangesCount() == 0
+                ? List.of(command)
+                : List.of(command, Command.newBuilder().setUpdateAliases(flags)))
         .thenCompose(_ -> health.waitUntilActive(request, name))
         .thenApply(
             active ->

@@ -1,10 +1,12 @@
 package dev.convoy.server.api.catalog;
 
+import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.NameExpression;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
@@ -29,6 +31,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Lists and changes aliases. An alias on a stream covers all its generations. */
 public final class AliasEndpoints {
+  public static final String WRITE_FLAG = "is_write_index";
+
   private static final Set<String> ACTIONS = Set.of("add", "remove");
 
   private final MetadataService metadata;
@@ -58,8 +62,29 @@ public final class AliasEndpoints {
   static void addAliases(ClusterState state, String target, ObjectNode output) {
     for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
       if (Aliases.listTargets(alias).contains(target) && Aliases.hasTarget(state, alias, target)) {
-        output.putObject(alias.getName());
+        addMember(alias, target, output);
       }
+    }
+  }
+
+  /** Returns the change that adds a target with the {@code is_write_index} of {@code options}. */
+  public static UpdateAliases.Change.Builder parseAddition(ClusterState state, JsonNode options) {
+    var change = UpdateAliases.Change.newBuilder();
+    if (!options.hasNonNull(WRITE_FLAG)) {
+      return change;
+    }
+    if (!Capability.WRITE_ALIASES.isActive(state.cluster())) {
+      throw ConvoyException.illegalArgument(
+          "[" + WRITE_FLAG + "] is not available until every node has been upgraded");
+    }
+    return change.setIsWriteIndex(Options.wrap("alias", options).getBoolean(WRITE_FLAG, false));
+  }
+
+  private static void addMember(Resource alias, String target, ObjectNode aliases) {
+    ObjectNode options = aliases.putObject(alias.getName());
+    Boolean flag = Aliases.readMembers(alias).get(target);
+    if (flag != null) {
+      options.put(WRITE_FLAG, flag);
     }
   }
 
@@ -74,7 +99,7 @@ public final class AliasEndpoints {
     for (Resource alias : listMatchingAliases(state, names)) {
       for (String target : Aliases.listTargets(alias)) {
         if (response.has(target) && Aliases.hasTarget(state, alias, target)) {
-          ((ObjectNode) response.get(target).get("aliases")).putObject(alias.getName());
+          addMember(alias, target, (ObjectNode) response.get(target).get("aliases"));
           missingNames.remove(alias.getName());
         }
       }
@@ -89,12 +114,13 @@ public final class AliasEndpoints {
   }
 
   private CompletableFuture<RestResponse> changeAlias(RestRequest request) {
-    RequestBodies.checkKeys("alias", request.parseBody());
+    JsonNode options = request.parseBody();
+    RequestBodies.checkKeys("alias", options, WRITE_FLAG);
     List<String> aliases = request.getList("name");
 
     UpdateAliases.Builder update = UpdateAliases.newBuilder();
     boolean remove = request.route().method().equals("DELETE");
-    addChanges(request, request.getList("target"), aliases, remove, update);
+    addChanges(request, request.getList("target"), aliases, remove, options, update);
     return submitUpdate(update, aliases);
   }
 
@@ -111,11 +137,16 @@ public final class AliasEndpoints {
       }
       for (String type : action.propertyNames()) {
         JsonNode fields = action.get(type);
-        RequestBodies.checkKeys(type, fields, "index", "indices", "alias", "aliases");
+        RequestBodies.checkKeys(type, fields, "index", "indices", "alias", "aliases", WRITE_FLAG);
         List<String> aliases = readNames(fields, "alias", "aliases");
         allAliases.addAll(aliases);
         addChanges(
-            request, readNames(fields, "index", "indices"), aliases, type.equals("remove"), update);
+            request,
+            readNames(fields, "index", "indices"),
+            aliases,
+            type.equals("remove"),
+            fields,
+            update);
       }
     }
     if (allAliases.isEmpty()) {
@@ -129,11 +160,15 @@ public final class AliasEndpoints {
       List<String> expressions,
       List<String> aliases,
       boolean remove,
+      JsonNode options,
       UpdateAliases.Builder update) {
     ClusterState state = metadata.getState();
-    var change = UpdateAliases.Change.newBuilder();
+    var change = parseAddition(state, options);
     String targets = String.join(",", expressions);
     if (remove) {
+      if (change.hasIsWriteIndex()) {
+        throw ConvoyException.illegalArgument("[remove] does not support [" + WRITE_FLAG + "]");
+      }
       addRemovals(state, request, targets, aliases, update);
       return;
     }

@@ -277,7 +277,8 @@ record DeleteByQueryEndpoint(
                   false,
                   request.permittedNames(),
                   request.context()::checkCredential,
-                  request.context().findForwardedCredential()),
+                  request.context().findForwardedCredential(),
+                  false),
               services.searches.coordinator().executor())
           .thenAccept(
               batchToken -> {
