@@ -51,11 +51,12 @@ The SDK's chain would ask the metadata address whenever keys were missing, also 
 ## Tests
 
 `RepositoryTest` has incremental snapshots, deletions, a killed node and policies. `DisasterRecoveryTest` takes a snapshot on a follower under load, kills every region,
-and restores into a new cluster with a follower. `S3CredentialsTest` uses a mock on the loopback interface.
+and restores into a new cluster with a follower. `RepositoryFaultTest` kills or demotes the owner during snapshots, restores and deletions. `ObjectStoreTest` repeats the basic steps on MinIO.
+`S3CredentialsTest` uses a mock on the loopback interface.
 
 ## What remains
 
-- The repository operations are not in the simulator, and have not run against MinIO or Amazon S3. Virtual-hosted addressing is untested.
+- The repository operations are not in the simulator, and have not run against Amazon S3. Virtual-hosted addressing is untested.
 - Nothing is measured: the throughput of a snapshot and a restore, the write latency beside them, and a snapshot of 70,000 shards, whose root must fit one object.
 - Someone who did not build this should restore by the documentation alone.
 - One node copies a whole snapshot. `ShardJobs` already divides a restore among nodes, and could do the same here.

@@ -37,13 +37,14 @@ def run_steps(deployment) -> tuple[bool, str]:
         call_api(drill.port, "POST", "/_failover/mark_restored")
         wait_until(lambda: is_writable(drill.port), 40, "the drill takes writes")
         call_api(drill.port, "POST", "/_failover/accept_loss")
-        call_api(drill.port, "DELETE", "/orders")
+        call_api(drill.port, "DELETE", "/orders?purge=true")
     wait_until(lambda: objects - list_objects(), 40)
     if missing_objects := objects - list_objects():
         return True, f"the drill has deleted {len(missing_objects)} of the {len(objects)} objects of the original's commit"
 
     cluster.run_command("start", "home-0")
-    wait_until(lambda: is_writable(port) and send_request(port, "DELETE", "/orders")[0] == 200, 60, "the original deletes the index")
+    wait_until(lambda: is_writable(port) and send_request(port, "DELETE", "/orders?purge=true")[0] == 200, 60,
+               "the original deletes the index")
     wait_until(lambda: not objects & list_objects(), 90)
     remaining_count = len(objects & list_objects())
     return remaining_count > 0, f"the drill has deleted nothing, and {remaining_count} objects remain after the original's deletion"

@@ -41,9 +41,11 @@ public record StoredSnapshot(MetadataDelta root) {
   public static List<IndexInfo> selectIndices(ClusterState state, SnapshotCreation creation) {
     NameExpression names = NameExpression.parse(creation.getIndices());
     for (String name : names.listConcreteNames()) {
-      if (!state.streams().containsKey(name)
-          && (!state.indicesByName().containsKey(name)
-              || !requireNonNull(state.indicesByName().get(name)).getStream().isEmpty())) {
+      IndexInfo index = state.indicesByName().get(name);
+      boolean isTarget =
+          state.streams().containsKey(name) || (index != null && index.getStream().isEmpty());
+      boolean isMissing = index == null && state.findResource(Resource.Kind.ALIAS, name) == null;
+      if (!isTarget && !(isMissing && creation.getIgnoresUnavailable())) {
         throw ConvoyException.illegalArgument(
             "[indices] has [%s], which is no stream or plain index".formatted(name));
       }

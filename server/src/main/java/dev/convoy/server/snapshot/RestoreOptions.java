@@ -3,6 +3,10 @@ package dev.convoy.server.snapshot;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.NameExpression;
 import dev.convoy.server.rest.RequestBodies;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -12,6 +16,7 @@ import tools.jackson.databind.JsonNode;
 /** The body of {@code _restore}. */
 public record RestoreOptions(
     NameExpression indices,
+    boolean ignoresUnavailable,
     @Nullable Pattern renamePattern,
     String renameReplacement,
     boolean allowsPartial,
@@ -26,6 +31,7 @@ public record RestoreOptions(
         "_restore",
         body,
         "indices",
+        "ignore_unavailable",
         "rename_pattern",
         "rename_replacement",
         "partial",
@@ -37,6 +43,7 @@ public record RestoreOptions(
     }
     return new RestoreOptions(
         NameExpression.parse(BodyFields.readIndices(body)),
+        BodyFields.readBoolean(body, "ignore_unavailable", false),
         body.hasNonNull("rename_pattern")
             ? compilePattern(BodyFields.readString(body, "rename_pattern", ""))
             : null,
@@ -46,8 +53,31 @@ public record RestoreOptions(
         BodyFields.readBoolean(body, "include_global_state", false));
   }
 
+  /** Returns the new name of each of a snapshot's {@code names} that is selected. */
+  public Map<String, String> selectTargets(Set<String> names) {
+    for (String name : indices.listConcreteNames()) {
+      if (!ignoresUnavailable && !names.contains(name)) {
+        throw ConvoyException.indexNotFound(name);
+      }
+    }
+    Map<String, String> targetsByName = new TreeMap<>();
+    Set<String> targets = new HashSet<>();
+    for (String name : names) {
+      if (indices.selects(name)) {
+        String target = renameTarget(name);
+        if (!targets.add(target)) {
+          throw ConvoyException.illegalArgument(
+              "[rename_pattern] and [rename_replacement] give the name [%s] to several streams or indices"
+                  .formatted(target));
+        }
+        targetsByName.put(name, target);
+      }
+    }
+    return targetsByName;
+  }
+
   /** Returns the name under which the stream or index {@code name} is restored. */
-  public String renameTarget(String name) {
+  String renameTarget(String name) {
     if (renamePattern == null) {
       return name;
     }

@@ -52,10 +52,12 @@ public final class SnapshotBodies {
 
   public static SnapshotCreation parseCreation(String name, JsonNode body) {
     checkLength(body);
-    RequestBodies.checkKeys("snapshot", body, "indices", "include_global_state", "partial");
+    RequestBodies.checkKeys(
+        "snapshot", body, "indices", "ignore_unavailable", "include_global_state", "partial");
     return SnapshotCreation.newBuilder()
         .setName(name)
         .setIndices(BodyFields.readIndices(body))
+        .setIgnoresUnavailable(BodyFields.readBoolean(body, "ignore_unavailable", false))
         .setIncludesGlobalState(BodyFields.readBoolean(body, "include_global_state", true))
         .setAllowsPartial(BodyFields.readBoolean(body, "partial", false))
         .build();

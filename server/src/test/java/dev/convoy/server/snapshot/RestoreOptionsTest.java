@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -34,6 +35,8 @@ class RestoreOptionsTest {
         "{'rename_pattern':'(','rename_replacement':''}|rename_pattern",
         "{'rename_pattern':'l','rename_replacement':'$2'}|rename_replacement",
         "{'partial':1}|partial",
+        "{'rename_pattern':'.+','rename_replacement':'one'}|several",
+        "{'indices':'absent'}|no such index",
         "{'indices':[{}]}|indices",
         "{'include_global_state':'yes'}|include_global_state",
         "{'index_settings':{'a':1}}|index_settings"
@@ -42,9 +45,20 @@ class RestoreOptionsTest {
     assertThatThrownBy(
             () ->
                 RestoreOptions.parse(Json.MAPPER.readTree(body.replace('\'', '"')))
-                    .renameTarget("logs"))
+                    .selectTargets(Set.of("logs", "orders")))
         .isInstanceOf(ConvoyException.class)
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void unavailableNameCanBeIgnored() {
+    RestoreOptions options =
+        RestoreOptions.parse(
+            Json.MAPPER
+                .createObjectNode()
+                .put("indices", "logs,absent")
+                .put("ignore_unavailable", true));
+    assertThat(options.selectTargets(Set.of("logs", "orders"))).containsOnlyKeys("logs");
   }
 
   @Test

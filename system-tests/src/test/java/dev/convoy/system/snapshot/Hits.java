@@ -3,6 +3,8 @@ package dev.convoy.system.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
+import dev.convoy.server.config.ConfigParser;
+import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +80,25 @@ final class Hits {
 
   static String formatRename(String name) {
     return "{\"rename_pattern\": \".+\", \"rename_replacement\": \"%s\"}".formatted(name);
+  }
+
+  /** Registers the repository {@code backups} on home, in that region's own bucket. */
+  static void putRepository(TestCluster cluster) throws IOException {
+    Path config = cluster.getControl().getDirectory().resolve("home-0/node.yaml");
+    String bucket =
+        ConfigParser.parse(Files.readString(config), config.getParent()).objectStore().bucket();
+    cluster
+        .getClient("home")
+        .put(
+            "/_snapshot/backups",
+            "{\"type\": \"s3\", \"settings\": {\"bucket\": \"%s\"}}".formatted(bucket));
+  }
+
+  static List<Path> listRepositoryObjects(TestCluster cluster) throws IOException {
+    Path directory = cluster.getStoreDirectory("home");
+    return listShardObjects(directory).stream()
+        .filter(path -> directory.relativize(path).toString().contains("/snapshots/"))
+        .toList();
   }
 
   /** Returns the chunks and manifests of the store in {@code directory}. */

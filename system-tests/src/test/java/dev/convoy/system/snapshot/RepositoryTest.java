@@ -7,14 +7,11 @@ import static dev.convoy.system.snapshot.Hits.readTokensById;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
-import dev.convoy.server.config.ConfigParser;
 import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,12 +31,7 @@ class RepositoryTest {
   @BeforeEach
   void createRepository() throws IOException {
     home = cluster.getClient("home-0");
-    Path config = cluster.getControl().getDirectory().resolve("home-0/node.yaml");
-    String bucket =
-        ConfigParser.parse(Files.readString(config), config.getParent()).objectStore().bucket();
-    home.put(
-        "/_snapshot/backups",
-        "{\"type\": \"s3\", \"settings\": {\"bucket\": \"%s\"}}".formatted(bucket));
+    Hits.putRepository(cluster);
     Hits.putStreamTemplate(home, "{\"index.number_of_shards\": 3}");
     expected = createDocuments(home, "events", 300);
   }
@@ -82,14 +74,17 @@ class RepositoryTest {
     assertThat(home.get("/_erasure").required("repositories")).hasSize(1);
 
     home.delete("/_snapshot/backups/" + last);
-    assertThat(listRepositoryObjects()).singleElement().asString().contains("/catalogs/");
+    assertThat(Hits.listRepositoryObjects(cluster))
+        .singleElement()
+        .asString()
+        .contains("/catalogs/");
   }
 
   @Test
   void missingObjectFailsARestoreAndAFailingPolicyShowsInHealth() throws IOException {
     createSnapshot("first");
     Files.delete(
-        listRepositoryObjects().stream()
+        Hits.listRepositoryObjects(cluster).stream()
             .max(Comparator.comparingLong(path -> path.toFile().length()))
             .orElseThrow());
     RestClient.Response failure =
@@ -125,12 +120,5 @@ class RepositoryTest {
   private JsonNode createSnapshot(String name) {
     return home.put("/_snapshot/backups/" + name + "?wait_for_completion=true", null)
         .required("snapshot");
-  }
-
-  private List<Path> listRepositoryObjects() throws IOException {
-    Path directory = cluster.getStoreDirectory("home");
-    return Hits.listShardObjects(directory).stream()
-        .filter(path -> directory.relativize(path).toString().contains("/snapshots/"))
-        .toList();
   }
 }

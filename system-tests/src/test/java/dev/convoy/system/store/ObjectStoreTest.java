@@ -109,6 +109,7 @@ class ObjectStoreTest {
     try (S3ObjectStore store = StoreModule.createClient(config)) {
       verifyOperations(store);
       verifyBootstrapFromCorruptObjects(store);
+      verifySnapshots(store, config.bucket());
     }
   }
 
@@ -155,6 +156,28 @@ class ObjectStoreTest {
 
     client.delete("/parcels?purge=true");
     waitUntilAsserted(() -> assertThat(listShardObjects(store)).isEmpty());
+  }
+
+  private static void verifySnapshots(ObjectStore store, String bucket) throws IOException {
+    RestClient client = cluster.getClient("home");
+    client.put("/_snapshot/backups", Map.of("type", "s3", "settings", Map.of("bucket", bucket)));
+    client.post(
+        "/parcels/_bulk", "{\"index\":{}}\n{\"depot\":\"Bergen\"}\n".repeat(DOCUMENT_COUNT));
+    client.put("/_snapshot/backups/first?wait_for_completion=true", null);
+    client.delete("/parcels");
+    for (String snapshot : List.of("deleted/parcels", "backups/first")) {
+      client.post("/_snapshot/" + snapshot + "/_restore?wait_for_completion=true", null);
+      assertThat(client.get("/parcels/_count").path("count").asInt()).isEqualTo(DOCUMENT_COUNT);
+      client.delete("/parcels?purge=true");
+      client.delete("/_snapshot/" + snapshot);
+    }
+    client.delete("/_snapshot/backups");
+    waitUntilAsserted(
+        () ->
+            assertThat(listShardObjects(store).keySet())
+                .singleElement()
+                .asString()
+                .contains("/catalogs/"));
   }
 
   private static ObjectStoreConfig readStoreConfig(String node) throws IOException {

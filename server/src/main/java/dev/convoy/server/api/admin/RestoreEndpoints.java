@@ -1,6 +1,7 @@
 package dev.convoy.server.api.admin;
 
 import static dev.convoy.server.api.admin.RepositoryRequests.createCommand;
+import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -160,19 +161,12 @@ final class RestoreEndpoints {
   /** Applies {@code options} to the restores of a snapshot's streams and plain indices. */
   private static List<StartRestore> describeRestores(
       RestoreOptions options, Map<String, StartRestore.Builder> candidatesByName) {
-    for (String name : options.indices().listConcreteNames()) {
-      if (!candidatesByName.containsKey(name)) {
-        throw ConvoyException.indexNotFound(name);
-      }
-    }
-    return candidatesByName.entrySet().stream()
-        .filter(candidate -> options.indices().selects(candidate.getKey()))
+    return options.selectTargets(candidatesByName.keySet()).entrySet().stream()
         .map(
-            candidate ->
-                candidate
-                    .getValue()
+            target ->
+                requireNonNull(candidatesByName.get(target.getKey()))
                     .setId(ThreadLocalRandom.current().nextLong())
-                    .setTarget(options.renameTarget(candidate.getKey()))
+                    .setTarget(target.getValue())
                     .setAllowsPartial(options.allowsPartial())
                     .setIncludesAliases(options.includesAliases())
                     .build())
