@@ -37,7 +37,7 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"feature-level-1.zip", "feature-level-2.zip"})
+  @ValueSource(strings = {"feature-level-1.zip", "feature-level-2.zip", "feature-level-3.zip"})
   void releasedFilesGiveTheSameAnswersAndTakeWrites(String archiveName) throws IOException {
     cluster.getControl().kill("home");
     for (String node : cluster.listNodes("home")) {
