@@ -58,7 +58,7 @@ a directory. Its keys depend only on the restore, so two nodes may copy one shar
 
 ## Tests
 
-`bin/simulate --undelete` deletes, restores and purges under node, store and region faults: 700 of 700 seeds passed. `UndeleteMutationTest` plants four bugs.
+`bin/simulate --undelete` deletes, restores and purges under node, store and region faults: 700 of 700 seeds passed. `UndeleteMutationTest` plants three bugs. Random seeds rarely reach the second copy of a generation, so `RestoresTest` has that case.
 `UndeleteAcrossRegionsTest` has the issue's first goal, and `UndeleteTest` restarts, outages, damage and erasure.
 
 ## What remains

@@ -19,12 +19,7 @@ class UndeleteMutationTest extends MutationTestCase {
             "the empty copy of a restored shard answers reads",
             "replication.ReplicationNode",
             "&& placement.getCommit().getEnd() == 0",
-            ""),
-        new Mutation(
-            "a stream adopts a second copy of a generation",
-            "controller.restore.RestoredIndices",
-            "sourceUuids::contains",
-            "_ -> false"));
+            ""));
   }
 
   @Override

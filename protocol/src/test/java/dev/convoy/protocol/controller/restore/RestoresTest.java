@@ -219,6 +219,29 @@ class RestoresTest extends TwoClusterTestCase {
   }
 
   @Test
+  void streamAdoptsNoSecondCopyOfAGeneration() {
+    east.follow(home, "*");
+    home.create("events-0");
+    east.mirror(home);
+    deleteStream(home, "events-0");
+    startRestore(home, "events-0", "events-0");
+    finishRestores(home);
+    long restoredUuid = home.getState().streams().get("events-0").getIndexUuids(0);
+
+    promoteEastAndMerge();
+    // A write on east voids the deletion, so the original generation stays.
+    east.getState()
+        .shards()
+        .values()
+        .forEach(
+            shard -> east.report(shard, ShardReport.newBuilder().setWrittenAfterDeletion(true)));
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getState().indices().get(restoredUuid).getStream())
+        .startsWith("events-0-recovered-");
+  }
+
+  @Test
   void snapshotOfAnIndexThatHasReturnedIsARootOfItsDirectory() {
     deleteNewIndex(home, "orders");
     DetachedIndex deleted =
