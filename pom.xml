@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.convoy</groupId>
   <artifactId>convoy</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <description>A replicated search index whose clusters follow each other</description>
 
@@ -237,6 +237,20 @@
               </configuration>
             </execution>
           </executions>
+        </plugin>
+        <plugin>
+          <!-- bin/release lists the licenses of the jars in the archive with add-third-party. -->
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>license-maven-plugin</artifactId>
+          <version>2.7.1</version>
+          <configuration>
+            <acceptPomPackaging>true</acceptPomPackaging>
+            <excludedGroups>dev.convoy</excludedGroups>
+            <excludedScopes>test,provided</excludedScopes>
+            <failOnMissing>true</failOnMissing>
+            <force>true</force>
+            <outputDirectory>${project.build.directory}</outputDirectory>
+          </configuration>
         </plugin>
       </plugins>
     </pluginManagement>
