@@ -8,6 +8,7 @@ from typing import Callable
 
 from .build import MAVEN_COMMAND, MAVEN_ENVIRONMENT
 from .jobs import QUICK_SUBSET_PATH, Job, JobContext, Result, Selection, Status, read_quick_subset
+from .links import list_dead_links, list_manual_pages
 from .paths import ROOT_DIRECTORY, TARGET_DIRECTORY
 from .scripts import list_bugs, list_inconsistencies
 
@@ -68,4 +69,5 @@ def list_check_jobs(java_home: pathlib.Path, test_names: list[str]) -> list[Job]
             CommandJob("lint.python", ["ruff", "check", "--no-cache", "--config", "system-tests/cases/ruff.toml", *PYTHON_PATHS], {}),
             CommandJob("runner", [sys.executable, "-B", "-m", "unittest", "runner.test_runner"], {"PYTHONPATH": "system-tests"}),
             ConsistencyJob("lint.journal", lambda: list_inconsistencies(list_bugs())),
+            ConsistencyJob("lint.links", lambda: list_dead_links(list_manual_pages())),
             ConsistencyJob("lint.subset", lambda: list_stale_subset_patterns(test_names))]

@@ -10,6 +10,7 @@ import unittest
 from .costs import DEFAULT_COST, Cost, estimate_cost
 from .jobs import Job, JobContext, Result, Selection, Status
 from .junit import TestMethod, parse_results
+from .links import list_anchors, list_dead_links
 from .scheduler import Capacity, JobQueue, run_jobs
 from .scripts import Outcome, parse_verdict
 
@@ -101,3 +102,18 @@ class ResultTest(unittest.TestCase):
                  "system.FaultTest#killsNode", "system.FaultTest#pausesNode"]
         self.assertEqual(list(filter(selection.includes, names)), [names[0], names[2], names[4]])
         self.assertEqual(selection.unused_patterns, {"^FaultTest"})
+
+
+class LinkTest(unittest.TestCase):
+    def test_anchors_follow_the_rules_of_github(self) -> None:
+        text = "# 5. Connect `_bulk`, now\n## Limits\n```sh\n# comment\n```\n### Limits\n## See [the API](api.md)\n"
+        self.assertEqual(list_anchors(text), {"5-connect-_bulk-now", "limits", "limits-1", "see-the-api"})
+
+    def test_reports_missing_files_and_anchors_outside_code(self) -> None:
+        with tempfile.TemporaryDirectory() as directory:
+            page = pathlib.Path(directory, "page.md")
+            pathlib.Path(directory, "other.md").write_text("# Other\n")
+            page.write_text("# Page\n[a](#page) [`b`](other.md#other) [c](https://example.com/c) [d](./) `[e](code.md)`\n"
+                            "```\n[f](block.md)\n```\n[g](#other) [h\nh](other.md#page) ![i](missing.png)\n")
+            self.assertEqual(list_dead_links([page]), [
+                f"{page}:6: #other: no such heading", f"{page}:7: other.md#page: no such heading", f"{page}:7: missing.png: no such file"])
