@@ -40,3 +40,30 @@ without knowing the field.
 
 `RollingUpgradeTest` builds the last release from the Git history, and does not imitate it with a switch in the current code.
 A switch would test only our belief about what the old code accepts.
+
+## Releases
+
+The versions were assigned afterwards, so all three builds call themselves 0.1.0-SNAPSHOT.
+
+| Version | Commit | Feature level |
+|---|---|---|
+| 0.1.0 | e5a97df | 1 |
+| 0.2.0 | 034bf420 | 2 |
+| 0.3.0 | 43a9ebe2 | 3 |
+
+## Beside nodes older than 0.3.0
+
+A rolling upgrade to 0.4.0 starts from 0.3.0, so the manual no longer describes these mixed clusters.
+
+[The catalog lease](../docs/controller.md#the-catalog-lease) needs no level. It holds for each upgraded node while the controllers' leader is upgraded.
+Until then, an upgraded node serves for up to 3 s after that leader's last answer.
+
+A controller of 0.2.0 ignores the new catalog fields while it leads Raft. A deletion can then, for example, also remove a former
+leader's index of the same name. The rules that depend on those fields hold only once every controller of every cluster is upgraded.
+
+An upgraded node keeps a catalog request with several targets atomic at every level. While the controllers' leader is not upgraded
+yet, the node validates all targets and then deletes them in turn. If that is interrupted, it answers 503 and says that only some
+targets were deleted.
+
+While a node of 0.1.0 leads the controllers, it applies policies by its own wall clock. Until every node of the leader's cluster is upgraded from 0.1.0, a create
+is checked only against the retry window. A controller of 0.1.0 refuses an upgraded directory with the message that `raft` was created with other names.
