@@ -1,6 +1,6 @@
 # Electing a region
 
-The current figures and their method are in `docs/failover.md`. Alternatives without figures were rejected by argument.
+The figures and their method are [at the end](#measured-times). Alternatives without figures were rejected by argument.
 [Forgetful clusters](forgetful-clusters.md) replaces what this entry says about restores.
 
 ## Leases and votes
@@ -97,3 +97,28 @@ and still held the old epoch's lease. They acknowledged a write after the new ep
 The first guess was a fault of the checker, since only one cluster wrote and the shard's next election keeps the write. But a create
 in the old generation is then removed in favour of an earlier delete in the new one. The leader therefore sets the switchover fence
 for itself, and promotes once a survey confirms it or its own lease has ended.
+
+## Measured times
+
+These figures are of 0.1.0 (e5a97df), which had no read leases and no wait after a boot. A promotion without a group now takes up to 8 s
+longer, and `incomplete` clears 15 s after a killed region has restarted. The runs had three regions of three nodes and 400 streams, with the emulator's default links, on an AMD EPYC machine. The first four rows
+had 14 cores that other work shared, and the rest all 32. Run one with
+`./mvnw -pl system-tests -am test -Dtest=FailoverBenchmark`. Each run also checks
+[every promise](../docs/testing.md#the-history-checker).
+
+| Event under load | Measured until | Three runs |
+|---|---|---|
+| Home killed | East has acknowledged a write in every stream | 17.8 s, 20.8 s, 23.4 s |
+| Home silently cut off | The same | 17.4 s, 17.9 s, 18.6 s |
+| Home reachable again, after either | Every shard is reconciled | 1.2-3.8 s |
+| Promotion without a group, 2 s after home was killed | East has acknowledged a write in every stream | 0.51 s, 0.58 s, 0.59 s |
+| Three switchovers | The end of any stream's longest gap between acknowledgements, sampled every 0.1 s | 1.1-1.4 s, 1.2-1.5 s, 1.3-1.5 s |
+| 400 concurrent rollovers, twice (`ConcurrentRolloverTest`: two regions, a failing link) | The last response | 0.19-0.35 s, 0.21-0.38 s, 0.17-0.46 s |
+| Promotion in the middle of them | A write in every stream after the call has returned | 1.3 s, 1.7 s, 1.7 s |
+
+These times need spare CPU. On the shared cores, switchovers and rollovers took up to 2.6 s. With the cores oversubscribed,
+switchovers paused writes for 5 to 22 s, and the promotion without a group took 2.9 and 3.7 s. The pause also grows with the copies per node: with 12,000, and no load, it was
+3.3-6.4 s (`RecoveryTimeBenchmark` with 30 generations). See also [the controller's figures](../docs/controller.md#measurements).
+
+Failback sent the old leader 1,003,993 bytes for a difference that took 1,002,759 bytes to follow (`RunbookTest`).
+[Tail recovery](../docs/tail-recovery.md) has the bytes of a large tail.

@@ -74,7 +74,22 @@ simulated client withdraws a replay only there.
 
 ## Measurements
 
-[The manual](../docs/exactly-once.md#cost) has the method and the current figures.
+These are measured CPU times of one node, in microseconds per create with an id, in three alternating runs of 400,000 events.
+The node held 16 streams of 48 generations, and one timestamp in 10,000 was from any year up to 2100. Each time includes a flush,
+and every status was checked. The virtual machine had eight cores, and single runs differ widely.
+
+| Events | 0.1.0 | With the time ranges | Ratio of the sums |
+|---|---|---|---|
+| Live, after the retry window | 7.0, 9.8, 12.3 | 9.8, 11.0, 12.5 | 1.14 |
+| 15% late by up to 48 hours | 7.7, 8.4, 10.6 | 13.1, 11.4, 15.3 | 1.49 |
+| Replayed | Stored again | 5.5, 6.9, 8.3 | |
+
+```sh
+system-tests/src/test/python/replay_benchmark.py FIRST_RELEASE/bin/convoy bin/convoy
+```
+
+The old generations were small and in the page cache. A check in one that is not cached also reads from the disk, and in a
+cluster a bulk with any check takes one more round trip between nodes. Neither was measured.
 
 The coordinator first read every timestamp with a JSON parser. Live creates then cost 11.95, 12.62 and 11.75 us against the first
 release's 11.20, 12.07 and 11.95 us, or 1.03 times as much. With a generation in the window the ratio was 1.07, and 1.11 in the worst run.

@@ -1,0 +1,150 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their numbers, what failed, and the choice. Entries describe the code of their time.
+The [manual](../README.md#manual) describes today's.
+
+[`bugs/`](bugs/) has one file for each bug that lost data or gave a wrong answer. `grep -lE '^Status: (open|suspected)' journal/bugs/*` lists the unfixed ones.
+
+## Writes and replication
+
+| Entry | Subject |
+|---|---|
+| [replication-protocol](replication-protocol.md) | Majority replication without control entries |
+| [write-ahead-log](write-ahead-log.md) | The cost of a sync, and recognizing corruption |
+| [record-codec](record-codec.md) | One encoding for the log, the network and the disk |
+| [bulk-path](bulk-path.md) | The CPU time of a bulk on its coordinating node |
+| [write-latency](write-latency.md) | Batching, hops and hand-offs |
+| [retry-deduplication](retry-deduplication.md) | Finding an internally retried write in the log |
+| [replayed-events](replayed-events.md) | Storing a replayed event once |
+| [unlogged-acknowledgements](unlogged-acknowledgements.md) | No-ops, 409s and gets, which log no record |
+| [write-forwarding](write-forwarding.md) | Writes that reach a follower |
+
+## Following and the network
+
+| Entry | Subject |
+|---|---|
+| [freshness](freshness.md) | Bounding staleness without synchronized clocks |
+| [checkpoint-tokens](checkpoint-tokens.md) | Tokens of absent indices |
+| [retention-leases](retention-leases.md) | Keeping history for a paused follower |
+| [transport](transport.md) | Connections, compression and failure detection |
+| [packed-frames](packed-frames.md) | Fewer bytes between zones and regions |
+| [lossy-links](lossy-links.md) | Following over a link that loses packets |
+| [indexing-per-region](indexing-per-region.md) | Whether every copy indexes, or one per region |
+
+## Failover and merges
+
+| Entry | Subject |
+|---|---|
+| [region-failover](region-failover.md) | Electing a region |
+| [forgetful-clusters](forgetful-clusters.md) | Leadership when a whole cluster can be restored |
+| [merge-by-origin](merge-by-origin.md) | Merging tails by origin |
+| [tail-recovery](tail-recovery.md) | The design that it replaced |
+| [event-model](event-model.md) | One model for events that two leaders took |
+| [duplicate-removal](duplicate-removal.md) | Which generations a new leader checks for duplicates |
+| [catalog-merge](catalog-merge.md) | Merging catalogs |
+| [retention-holds](retention-holds.md) | Why a merge never starts a deletion |
+
+## Controllers and placement
+
+| Entry | Subject |
+|---|---|
+| [metadata-log](metadata-log.md) | The Raft log of the metadata |
+| [metadata-size](metadata-size.md) | Large catalogs and shared mappings |
+| [controller-membership](controller-membership.md) | Controllers that move, grow and restart |
+| [placement-groups](placement-groups.md) | Bounding the primaries that a bulk contacts |
+| [placement](placement.md) | Placing shards without scanning them |
+| [running-time](running-time.md) | Ages that no wall clock can change |
+
+## Storage
+
+| Entry | Subject |
+|---|---|
+| [segment-format](segment-format.md) | Lucene's codec or an own format |
+| [memory-tail](memory-tail.md) | Searching unflushed operations |
+| [flush-and-merge-policy](flush-and-merge-policy.md) | Flush size, merge policy and idle shards |
+| [catch-up-indexing](catch-up-indexing.md) | Who indexes a backlog |
+| [compaction-engine](compaction-engine.md) | Compacting a copy's history |
+| [compaction-scheduling](compaction-scheduling.md) | When and where history is compacted |
+| [sealed-segments](sealed-segments.md) | The sealed file |
+| [row-blocks](row-blocks.md) | Sources in sealed files |
+| [cold-reads](cold-reads.md) | Reads that miss the page cache |
+| [object-store](object-store.md) | Commits and garbage collection in the store |
+| [undelete-and-restores](undelete-and-restores.md) | Undoing a deletion |
+| [snapshot-repositories](snapshot-repositories.md) | Backups without a stop |
+
+## Search
+
+| Entry | Subject |
+|---|---|
+| [search-execution](search-execution.md) | Batches over columns |
+| [deterministic-results](deterministic-results.md) | Results that depend on the checkpoint alone |
+| [read-coordination](read-coordination.md) | Choosing copies, and surviving slow ones |
+| [search-scheduling](search-scheduling.md) | Cheap searches beside expensive ones |
+| [field-resolution](field-resolution.md) | Generations with different mappings |
+| [term-directory](term-directory.md) | Finding the shards that hold a value |
+| [shard-sets](shard-sets.md) | No work for a shard that a search excludes |
+
+## API and clients
+
+| Entry | Subject |
+|---|---|
+| [client-compatibility](client-compatibility.md) | What clients send and expect by default |
+| [migration-features](migration-features.md) | Component templates, aliases, addresses and highlighting |
+| [template-types](template-types.md) | The field types of ECS |
+| [write-aliases](write-aliases.md) | Writes through an alias |
+| [name-expressions](name-expressions.md) | Name expressions and atomic catalog requests |
+| [date-formats](date-formats.md) | Correcting date parsing without changing logged records |
+| [rsyslog-behind-a-proxy](rsyslog-behind-a-proxy.md) | Retries of a shipper that ignores the status |
+| [security](security.md) | Credentials and certificates |
+| [console](console.md) | One console for all regions |
+
+## Damage, overload and upgrades
+
+| Entry | Subject |
+|---|---|
+| [damage](damage.md) | One owner for damaged copies |
+| [full-disk](full-disk.md) | Waiting out a full disk |
+| [stalled-disks](stalled-disks.md) | A disk that hangs |
+| [overload](overload.md) | Refusing work before it exhausts the heap |
+| [heap-budgets](heap-budgets.md) | One set of heap budgets |
+| [sustained-overload](sustained-overload.md) | Three times the capacity for five minutes |
+| [upgrades](upgrades.md) | Feature levels, and the commit of each release |
+
+## Limits of the design
+
+| Entry | Subject |
+|---|---|
+| [stated-exceptions](stated-exceptions.md) | The exceptions to the promises, one by one |
+| [exactly-once-limits](exactly-once-limits.md) | What "stored once" and "survives" cannot cover |
+| [erasure-limits](erasure-limits.md) | What erasure and the bucket cannot promise |
+| [limits-of-index-identity](limits-of-index-identity.md) | Unfollowed, local and merged indices |
+
+## Performance
+
+| Entry | Subject |
+|---|---|
+| [baseline](baseline.md) | The first complete run, and each gain since |
+| [opensearch-comparison](opensearch-comparison.md) | OpenSearch on the same job |
+| [cost-of-safety-rules](cost-of-safety-rules.md) | What the failover, damage and memory rules cost |
+| [jvm-options](jvm-options.md) | Collection pauses and recompilation |
+| [scale](scale.md) | Runs on separate machines |
+| [benchmark-oracle](benchmark-oracle.md) | Checking every answer without slowing the load |
+| [link-emulator](link-emulator.md) | Zones and regions on one machine |
+
+## Tests and code structure
+
+| Entry | Subject |
+|---|---|
+| [simulation](simulation.md) | The simulator's design, findings and sweeps |
+| [open-failover-faults](open-failover-faults.md) | What it finds with restores of whole regions |
+| [fault-harness](fault-harness.md) | Checking the promises on real processes |
+| [failure-scenarios](failure-scenarios.md) | Which test covers which known failure |
+| [fuzzing](fuzzing.md) | Fuzzing decoders and requests |
+| [manual-procedures-under-load](manual-procedures-under-load.md) | The runbooks under load |
+| [audit](audit.md) | A model's independent check of the promises |
+| [test-time](test-time.md) | Running all tests from one queue |
+| [package-structure](package-structure.md) | Splitting the largest packages |
+| [manual](manual.md) | The changelog, the link check and third-party notices |
+
+Models that had not written them reviewed the changes to checks: [in general](review-of-changed-checks.md), and those of [boots](review-of-boot-checks.md),
+[local data](review-of-local-data-checks.md), [restores](review-of-restore-checks.md) and [retention](review-of-retention-checks.md).
