@@ -31,7 +31,7 @@ final class LocalDataChecker {
   private final List<Deletion> deletions = new ArrayList<>();
   private final List<Deletion> committedDeletions = new ArrayList<>();
   private final Map<Long, Set<Long>> unfollowIdsByUuid = new HashMap<>();
-  private final Map<Long, String> clustersByUnfollowId = new HashMap<>();
+  private final Map<Long, ClusterInfo> clustersByUnfollowId = new HashMap<>();
   private final Set<Long> locallyCreatedUuids = new HashSet<>();
 
   /**
@@ -113,7 +113,7 @@ final class LocalDataChecker {
       for (long uuid : command.getUnfollow().getIndexUuidsList()) {
         long unfollowId = requireNonNull(after.indices().get(uuid)).getUnfollowIdsList().getLast();
         unfollowIdsByUuid.computeIfAbsent(uuid, _ -> new HashSet<>()).add(unfollowId);
-        clustersByUnfollowId.put(unfollowId, after.cluster().getName());
+        clustersByUnfollowId.put(unfollowId, after.cluster());
         world.catalogs.localIndices.add(uuid);
       }
     } else if (command.hasDeleteIndex() || command.hasDeleteStream()) {
@@ -263,10 +263,11 @@ final class LocalDataChecker {
 
   /** Only a leader that has skipped nothing deletes the copies of other clusters too. */
   private boolean isCopyDeleted(long uuid, long unfollowId) {
+    String clusterName = requireNonNull(clustersByUnfollowId.get(unfollowId)).getName();
     return committedDeletions.stream()
         .filter(
             deletion ->
-                deletion.cluster.getName().equals(clustersByUnfollowId.get(unfollowId))
+                deletion.cluster.getName().equals(clusterName)
                     || (Leadership.isLeader(deletion.cluster)
                         && !deletion.cluster.getCatalog().getPartial()))
         .flatMap(deletion -> Stream.ofNullable(deletion.indicesByUuid.get(uuid)))
@@ -353,7 +354,8 @@ final class LocalDataChecker {
     boolean mayBeOffered =
         getEntryEpoch(write) == Long.MAX_VALUE
             // Its cluster offered the index to a group before it was promoted.
-            || state.indices().getOrDefault(write.index.getUuid(), index).getFromJoiner()
+            || (!Leadership.isLeader(write.cluster)
+                && state.indices().getOrDefault(write.index.getUuid(), index).getFromJoiner())
             || (Leadership.hasGroup(state.cluster())
                 && unfollowIdsByUuid.containsKey(write.index.getUuid()));
     for (Write other : writes) {
@@ -384,7 +386,7 @@ final class LocalDataChecker {
    */
   private boolean mayUpdateUnseenVersion(Write write, Write delete) {
     return delete.getSource().isEmpty()
-        && unfollowIdsByUuid.containsKey(delete.index.getUuid())
+        && precedesUnion(delete)
         && !write.log.findRecord(write.id).origins().fields().isEmpty()
         && writes.stream()
             .filter(earlier -> earlier.id.equals(write.id) && !earlier.getSource().isEmpty())
@@ -392,6 +394,18 @@ final class LocalDataChecker {
             .anyMatch(
                 earlier ->
                     earlier.log.branch.compareTo(write.log.branch) < 0 && !delete.hasSeen(earlier));
+  }
+
+  /**
+   * Returns whether a cluster that unfollowed the index of {@code write} had yet to be promoted.
+   */
+  private boolean precedesUnion(Write write) {
+    return unfollowIdsByUuid.getOrDefault(write.index.getUuid(), Set.of()).stream()
+        .map(unfollowId -> requireNonNull(clustersByUnfollowId.get(unfollowId)))
+        .anyMatch(
+            cluster ->
+                world.catalogs.findLedEpoch(cluster.getName(), cluster.getEpoch())
+                    > write.cluster.getEpoch());
   }
 
   /** Only a leader's delete removes a version unseen, and only one that was in the catalog. */
