@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import json
+import random
 import re
 from typing import Any
 
@@ -29,3 +30,16 @@ def read_hits(port: int, target: str, parameters: str = "max_staleness=0") -> li
     if status != 200 or response["_shards"]["failed"]:
         return None
     return sorted((hit["_id"], json.dumps(hit["_source"], sort_keys=True)) for hit in response["hits"]["hits"])
+
+
+def count_uploaded_bytes(cluster: Cluster) -> int:
+    """Returns the bytes that have reached home's store."""
+    emulator_port = int(cluster.read_manifest()["emulator"]["url"].rsplit(":", 1)[1])
+    return sum(link["bytes"] for link in call_api(emulator_port, "GET", "/traffic")["links"] if link["destination"] == "home-store")
+
+
+def store_large_index(port: int) -> None:
+    """Creates the index `orders`, whose stored commit has one chunk of 1 MB."""
+    call_api(port, "PUT", "/orders", {"settings": {"number_of_shards": 1}, "mappings": {"dynamic": False}})
+    call_api(port, "POST", "/orders/_bulk", "".join('{"create":{}}\n{"note":"%s"}\n' % random.randbytes(5000).hex() for _ in range(200)))
+    call_api(port, "POST", "/orders/_flush")
