@@ -35,8 +35,11 @@ import org.jspecify.annotations.Nullable;
  * skips what the caller may not access; a concrete name fails with 403, whether or not it exists.
  */
 public final class TargetResolver {
-  /** The query parameters that the resolver reads. */
-  /** No index is throttled, so {@code ignore_throttled} has no effect. */
+  /**
+   * The query parameters that the resolver reads.
+   *
+   * <p>No index is throttled, so {@code ignore_throttled} has no effect.
+   */
   public static final Set<String> PARAMETERS =
       Set.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
 
