@@ -54,10 +54,19 @@ The SDK's chain would ask the metadata address whenever keys were missing, also 
 and restores into a new cluster with a follower. `RepositoryFaultTest` kills or demotes the owner during snapshots, restores and deletions. `ObjectStoreTest` repeats the basic steps on MinIO.
 `S3CredentialsTest` uses a mock on the loopback interface.
 
+One node on three cores of an overloaded machine gave these times, in one run with S3Proxy:
+
+| Case | Time |
+|---|---|
+| First snapshot of 1,040 shards with 3 events each | 64 s |
+| The same shards, unchanged | 0.9 and 1.5 s, with no byte copied |
+| Their restore, and the deletion of the snapshots | 27 s and 6 s |
+| 8,000 empty shards | 0.7 to 1.4 s |
+
 ## What remains
 
 - The repository operations are not in the simulator, and have not run against Amazon S3. Virtual-hosted addressing is untested.
-- Nothing is measured: the throughput of a snapshot and a restore, the write latency beside them, and a snapshot of 70,000 shards, whose root must fit one object.
+- Not measured: the throughput of a snapshot and a restore, the write latency beside them, and a snapshot of 70,000 shards, whose root must fit one object.
 - Someone who did not build this should restore by the documentation alone.
 - One node copies a whole snapshot. `ShardJobs` already divides a restore among nodes, and could do the same here.
 - A snapshot trusts the objects that it shares. `_cleanup` could list them, and make the next snapshot copy a damaged shard again.
