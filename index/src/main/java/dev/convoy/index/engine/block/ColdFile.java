@@ -26,10 +26,10 @@ public final class ColdFile implements Closeable {
   private static final ColdRanges SHARED_RANGES = new ColdRanges(16_384);
 
   /**
-   * The values of {@code errno} that blame the stored bytes: EIO, and Linux's ENODATA, EBADMSG,
-   * EILSEQ and EUCLEAN. Any other, such as ENOMEM or ETIMEDOUT, may pass.
+   * The values of {@code errno} that blame the stored bytes: EIO, EISDIR, and Linux's ENODATA,
+   * EBADMSG, EILSEQ and EUCLEAN. Any other, such as ENOMEM or ETIMEDOUT, may pass.
    */
-  private static final Set<Integer> DAMAGE_ERRORS = Set.of(5, 61, 74, 84, 117);
+  private static final Set<Integer> DAMAGE_ERRORS = Set.of(5, 21, 61, 74, 84, 117);
 
   private static final Cleaner CLEANER = Cleaner.create();
 
