@@ -64,7 +64,9 @@ def list_stale_subset_patterns(test_names: list[str]) -> list[str]:
 
 def list_check_jobs(java_home: pathlib.Path, test_names: list[str]) -> list[Job]:
     environment = {**MAVEN_ENVIRONMENT, "JAVA_HOME": str(java_home)}
-    return [CompilerJob("lint.java", [*MAVEN_COMMAND, "--threads", "3", "--fail-at-end", "-Plint", "test-compile"], environment),
+    # The option --quiet would hide the warnings that fail the build.
+    lint_command = [argument for argument in MAVEN_COMMAND if argument != "--quiet"]
+    return [CompilerJob("lint.java", [*lint_command, "--threads", "3", "--fail-at-end", "-Plint", "test-compile"], environment),
             CommandJob("lint.format", [*MAVEN_COMMAND, "--fail-at-end", "spotless:check"], environment),
             CommandJob("lint.python", ["ruff", "check", "--no-cache", "--config", "system-tests/cases/ruff.toml", *PYTHON_PATHS], {}),
             CommandJob("runner", [sys.executable, "-B", "-m", "unittest", "runner.test_runner"], {"PYTHONPATH": "system-tests"}),
