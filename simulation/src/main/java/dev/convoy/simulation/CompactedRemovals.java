@@ -24,8 +24,9 @@ final class CompactedRemovals {
     removals.add(new Removal(new Event(shardId, id, eventLog), removalLog));
   }
 
-  /** Call it after a region's disks were replaced. */
+  /** Call it after a region's disks were replaced. The new disks can bring a source back. */
   void recordReplacement(List<Region> regions) {
+    erasedEvents.clear();
     removals.stream()
         .filter(removal -> regions.stream().noneMatch(region -> holdsSource(region, removal)))
         .forEach(removal -> erasedEvents.add(removal.event));

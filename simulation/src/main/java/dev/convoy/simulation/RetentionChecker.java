@@ -556,7 +556,6 @@ final class RetentionChecker {
           Math.max(getSerial(index), record.newestSerial) < serial
               && serial <= record.serialAtCreation
               && !localSerials.contains(serial)
-              && !awaitsNewerTemplate(after, serial, record.serialAtCreation)
               && Objects.equals(
                   templateNamesBySerial.get(getSerial(index)), templateNamesBySerial.get(serial));
       record.newestSerial = Math.max(record.newestSerial, serial);
@@ -568,6 +567,7 @@ final class RetentionChecker {
         check(
             millis >= nextMillis
                 || record.hasOwnPolicy
+                || awaitsNewerTemplate(after, serial, record.serialAtCreation)
                 || (change != null && change.knownUuids.contains(uuid)),
             after,
             index,

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Checks the snapshots and the restored indices of an {@link UndeleteWorkload}. */
@@ -125,10 +126,8 @@ final class UndeleteChecker {
                     .formatted(published.getName(), ShardId.formatUuid(published.getUuid())));
         continue;
       }
-      if (deletions.stream().anyMatch(deletion -> mayHaveRemoved(deletion, published))) {
-        // A later write has voided the deletion, and the catalog's rules decide about the tail.
-        continue;
-      }
+      // If a later write has voided a deletion, the catalog's rules decide about the earlier ones.
+      long voidedEpoch = findLastDeletionEpoch(deletion -> mayHaveRemoved(deletion, published));
       for (int shard = 0; shard < published.getShardCount(); shard++) {
         var shardId = new ShardId(published.getUuid(), shard);
         SimulatedCopy primary =
@@ -137,9 +136,7 @@ final class UndeleteChecker {
         checkDocuments(
             primary,
             primary.getApplied(),
-            Stream.concat(
-                Stream.of(world.histories.getRestoredPrefix(shardId)),
-                streamCommittedWrites(shardId)));
+            streamExpectedWrites(shardId).filter(write -> write.branch.epoch() > voidedEpoch));
       }
     }
   }
@@ -163,20 +160,19 @@ final class UndeleteChecker {
       for (int shard = 0; shard < detached.getShardsCount(); shard++) {
         var shardId = new ShardId(detached.getIndex().getUuid(), shard);
         HighWaterMarks marks = UploadPlan.parseMarks(detached.getShards(shard).getCommit());
-        // The catalog's rules decide about the tail of an earlier leader that deleted the index
-        // too.
+        // Only the tail of an earlier leader that deleted the index too may be missing.
         long voidedEpoch =
-            deletions.stream()
-                .filter(
-                    deletion ->
-                        deletion.index.getUuid() == shardId.indexUuid() && deletion.epoch < epoch)
-                .mapToLong(Deletion::epoch)
-                .max()
-                .orElse(0);
-        Stream.concat(
-                Stream.of(world.histories.getRestoredPrefix(shardId)),
-                streamCommittedWrites(shardId))
-            .filter(write -> write.branch.epoch() > voidedEpoch && write.branch.epoch() <= epoch)
+            findLastDeletionEpoch(
+                deletion ->
+                    deletion.index.getUuid() == shardId.indexUuid() && deletion.epoch < epoch);
+        HighWaterMarks heldMarks =
+            region.committedMarks.getOrDefault(shardId, HighWaterMarks.EMPTY);
+        streamExpectedWrites(shardId)
+            .filter(write -> write.branch.epoch() <= epoch)
+            .filter(
+                write ->
+                    write.branch.epoch() > voidedEpoch
+                        || heldMarks.getEnd(write.branch) >= write.getEnd())
             .forEach(
                 write ->
                     Invariant.SNAPSHOTS_ARE_COMPLETE.check(
@@ -207,9 +203,17 @@ final class UndeleteChecker {
     }
   }
 
-  private Stream<History> streamCommittedWrites(ShardId shardId) {
-    return writesByShard.getOrDefault(shardId, List.of()).stream()
-        .filter(write -> world.histories.isCommitted(shardId, write));
+  /** Returns 0 if no deletion matches. */
+  private long findLastDeletionEpoch(Predicate<Deletion> isMatch) {
+    return deletions.stream().filter(isMatch).mapToLong(Deletion::epoch).max().orElse(0);
+  }
+
+  /** Returns the restored prefix and the committed writes. */
+  private Stream<History> streamExpectedWrites(ShardId shardId) {
+    return Stream.concat(
+        Stream.of(world.histories.getRestoredPrefix(shardId)),
+        writesByShard.getOrDefault(shardId, List.of()).stream()
+            .filter(write -> world.histories.isCommitted(shardId, write)));
   }
 
   private static void checkDocuments(
