@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a model's search for other cases of [input-1](input-1-compressed-bulk-loses-trailing-events.md).
+- **Found by** a model's search for other cases of [input-6](input-6-compressed-bulk-loses-trailing-events.md).
 - **How it showed.** `DELETE /orders` with a query in its body deleted the whole index, and `DELETE /orders/_doc/1` ignored a condition in its body.
   Of `min_checkpoint=A&min_checkpoint=B`, only B counted. `_search` ignored `default_operator` and `df` without `q`, and `_mget` ignored `ids` unless it was an array.
 - **Cause.** A route declared its parameters but not whether it reads a body, and the router kept a parameter's last value.

@@ -10,4 +10,5 @@ Status: fixed
   A deletion in the same batch as the adoption has that effect without retained copies.
 - **Fix.** `IndexAdoption.awaitsDeletion` defers the adoption while the committed state still lists a missing index. There was no failed attempt.
 - **Cost.** Such a member's catalog is merged one retry later.
-- **Tests.** `ReadoptedIndexTest` and `system-tests/cases/catalog/overlap_3_adoption_revives_retained_copies.py` fail without the fix.
+- **Tests.** `ReadoptedIndexTest` fails without the fix. So did `system-tests/cases/catalog/overlap_3_adoption_revives_retained_copies.py`, until a group
+  began to refuse an unfollowed index ([twins-2](twins-2-released-index-repeats-merged-documents.md)). The script no longer reaches the adoption.

@@ -1,4 +1,5 @@
 """The reproduction scripts. That of an open bug is expected to fail, and that of a fixed bug to pass."""
+import collections
 import dataclasses
 import enum
 import pathlib
@@ -45,7 +46,8 @@ def list_bugs() -> list[Bug]:
 def list_inconsistencies(bugs: list[Bug]) -> list[str]:
     """Compares the journal with the scripts and with the known issues of the README."""
     readme = (ROOT_DIRECTORY / "README.md").read_text()
-    problems = []
+    # Bugs with one id would share their scripts, and each would run them under the same job name.
+    problems = [f"{bug_id} is the id of {count} journal files" for bug_id, count in collections.Counter(bug.id for bug in bugs).items() if count > 1]
     for bug in bugs:
         is_listed = f"journal/bugs/{bug.journal_file.name}" in readme
         if is_listed != (bug.status in ("open", "suspected")):
