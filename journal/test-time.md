@@ -55,3 +55,45 @@ of tests. Seven more slow classes were then taken out, because that left too lit
 
 The first `costs.tsv` has measured rows for the unit tests and a part of the system tests and scripts. The rows of the mutants, `SimulationTest` and
 `lint.java` are estimates. `bin/test --all --update-costs` on an idle machine replaces them.
+
+## Review of the runner
+
+A model reviewer that did not write the runner ran `bin/test-cases --commit` once for each script, on four cores of a machine with a load average of 140 to 210.
+Samples of `/proc` showed C1 and the mapped AOT caches of that commit's copy in the nodes. The script of residual-29 starts on the plain 034bf420 by design.
+All 22 scripts below, 11 of them racy, reported a violation at the first attempt. Each passed with `--control` on the same commit and launcher.
+
+| Bug | Racy | Commit | Violation |
+|---|---|---|---|
+| access-1 | Yes | 034bf420 | The revoked key deleted 6 of 20 documents |
+| access-2 | Yes | 034bf420 | The key changed 6 of 6 forbidden documents |
+| access-4 | Yes | 034bf420 | 52 of 56 documents remain |
+| answers-1 | Yes | 034bf420 | 115 of 120 rejected documents added a field |
+| residual-34 | Yes | 034bf420 | 118 of 120 did |
+| sealing-1 | Yes | 034bf420 | `pending` was false after the delete |
+| successor-1 | Yes | 034bf420 | 404, with 1,980 of 2,000 matches left |
+| trace-7 | Yes | 034bf420 | A backup counted 5 deleted documents |
+| trace-8 | Yes | 034bf420 | 28 of 172 searches showed the deleted event |
+| writes-11 | Yes | 034bf420 | 8 requests got no response |
+| oracle-2 | No | 034bf420 | 9 of 9 searches were wrong |
+| oracle-4 | No | 034bf420 | `BST` and `IST` were read as UTC |
+| successor-2 | Yes | 43a9ebe2 | The index got 404 |
+| garbage-4 | No | 43a9ebe2 | An object kept the erased document |
+| horizon-1 | No | 43a9ebe2 | The tail was lost |
+| identity-2 | No | 43a9ebe2 | The partner discarded two documents |
+| joins-7 | No | 43a9ebe2 | No region found the document |
+| record-4 | No | 43a9ebe2 | Version 2 instead of 1 |
+| residual-29 | No | 43a9ebe2 | The replay stored a second copy |
+| restore-1, two scripts | No | 43a9ebe2 | A deleted event returned; a put was lost |
+| seeds-2 | No | 43a9ebe2 | Three deleted documents returned |
+
+Two more runs do not count. The racy deferral-2 passed on 43a9ebe2, which already has its first fix. oracle-1 failed on 034bf420, but before its trigger.
+With `--commit`, only `VIOLATION` shows a bug: a script that uses a newer request also fails, with a setup error.
+
+| Compared at 60a32484 | Result |
+|---|---|
+| The former `bin/test-cases` | The same 240 scripts |
+| A dry run of Surefire | Its 1,407 methods are among the runner's 1,719 entries. A dry run omits parameterized tests |
+| The 1,735 annotated methods of the sources | Each name is listed, or belongs to a benchmark, a recorder or one of the three parameterized classes |
+
+Reading found no way to drop a test or to hide a violation. Two gaps are as before. A missing program skips its tests, also under `.ci/run`.
+A script passes after up to two setup errors, although a timeout can be a liveness bug; only its progress line shows the attempt.
