@@ -1,0 +1,13 @@
+# probe-2: a planned switchover removes the copies of a deleted index whose tail another follower needs
+
+Status: open
+
+- **Found by** a model tester of the fix of [identity-5](identity-5-report-releases-retained-copies.md). Kind: lost data.
+- **Trigger.** Without a group, a leader writes in an index and deletes it while one follower is cut off. It then switches over to its other follower. The first follower is promoted and writes in the index.
+  Unlike [identity-6](identity-6-promotion-releases-retained-copies.md), the holder of the copies is neither restored nor promoted.
+- **Promise.** An index that one leader deleted and a later one wrote in "stays, with all its documents", and the copies are kept until every possible successor has mirrored the deletion (catalog.md).
+  The exception for a leader that begins an epoch can be read to cover this, but [the limits](../limits-of-index-identity.md) apply it only to the holder.
+- **How it shows.** In all three regions the index stays without the former leader's last write, which is in no conflict entry, and reads are complete. Without the switchover it has every write.
+- **Cause, by reading.** At the new leader's first snapshot, `CatalogMirror.resolveRetainedDeletions` releases each retained index that this leader does not list. The new leader has only mirrored the deletion, so it retains nothing.
+- **Possible fix.** A former leader keeps the copies until its leader reports that every member has mirrored the deletion. Or a switchover without `force` gets 503 while the leader retains an index for a third cluster.
+- **Script.** `system-tests/cases/catalog/probe_2_switchover_releases_retained_copies.py`
