@@ -1,6 +1,6 @@
 # undelete-1: a follower answers for a restored index from empty copies
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of undelete and snapshots. Kind: wrong answer. It needs no fault.
 - **Promise.** One catalog change publishes a whole stream or index (undelete.md). A read has every write that was acknowledged before its
@@ -12,5 +12,5 @@ Status: open
   reports neither `stale` nor `incomplete`: it counted 0 for over 80 s in one run.
 - **Cause.** `ReplicationNode.createCopy` withholds reads from a founding voter only if its placement has a commit. A follower's placement has none
   before the import. `isNewIndex` also gives the empty copy the freshness of the previous catalog, which is right only for an index that began empty.
-- **Possible fix.** Treat an index with a `source_uuid` like an old one that a follower has just discovered.
+- **Fix.** On a follower, `isNewIndex` is false for an index with a `source_uuid`. Its empty copy is stale, like that of any old index that a follower has just discovered.
 - **Script.** `system-tests/cases/snapshots/undelete_1_follower_serves_empty_restored_index.py`

@@ -368,6 +368,10 @@ public final class ReplicationNode {
 
   /** Returns whether the leader created {@code index} after {@code previous} was last fresh. */
   private boolean isNewIndex(ClusterState previous, IndexInfo index) {
+    if (index.hasFollow() && index.getSourceUuid() != 0) {
+      // A restored index begins with older writes, which an empty copy lacks.
+      return false;
+    }
     // Outside a failover group, a new pattern or a wider scope can reveal an old index.
     boolean listedEveryIndex =
         Leadership.hasGroup(previous.cluster())

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.Json;
 import dev.convoy.model.NameExpression;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.DetachedIndex;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -62,7 +62,10 @@ public record StoredSnapshot(MetadataDelta root) {
    *     them
    */
   public static StoredSnapshot create(
-      ClusterState state, SnapshotCreation creation, Map<ShardId, StoredCommit> commits) {
+      ClusterState state,
+      SnapshotCreation creation,
+      Map<ShardId, StoredCommit> commits,
+      Function<Resource, List<String>> listAliasTargets) {
     MetadataDelta.Builder root = MetadataDelta.newBuilder();
     root.getClusterBuilder()
         .setFeatureLevel(state.cluster().getFeatureLevel())
@@ -76,7 +79,7 @@ public record StoredSnapshot(MetadataDelta root) {
     }
     Map<String, List<String>> aliasesByTarget = new HashMap<>();
     for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
-      for (String target : Json.MAPPER.readValue(alias.getJson(), String[].class)) {
+      for (String target : listAliasTargets.apply(alias)) {
         aliasesByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(alias.getName());
       }
     }

@@ -12,6 +12,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.SnapshotCreation;
 import dev.convoy.model.proto.SnapshotEntry;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
@@ -114,7 +115,7 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
           "the leader has changed or restarted during the snapshot");
     }
     return new RepositoryAttempt.Result(
-        StoredSnapshot.create(last, creation, commits),
+        StoredSnapshot.create(last, creation, commits, Aliases::listTargets),
         SnapshotEntry.newBuilder()
             .setClusterName(last.cluster().getName())
             .setEndMillis(System.currentTimeMillis())
