@@ -7,7 +7,7 @@ Each earlier fix had added a case. This entry records the rules that remove stat
 
 | Rule | Removes | Cost |
 |---|---|---|
-| A cluster with an unfollowed index cannot enter a failover group (`GroupAdmission`) | A copy whose replicated versions become new writes: [twins-2](bugs/twins-2-released-index-repeats-merged-documents.md), [overlap-1](bugs/overlap-1-second-unfollowed-copy-stores-stale-version.md) and seed 90000140 | Its user copies the documents and deletes the index first |
+| A cluster with an unfollowed index cannot enter a failover group (`UnfollowedIndexGuard`) | A copy whose replicated versions become new writes: [twins-2](bugs/twins-2-released-index-repeats-merged-documents.md), [overlap-1](bugs/overlap-1-second-unfollowed-copy-stores-stale-version.md) and seed 90000140 | Its user copies the documents and deletes the index first |
 | Indices that a member has under two names are never merged | [identity-1](bugs/identity-1-merge-of-separate-indices-loses-write.md) | Users search `NAME*` |
 | Nor are indices that a leader whose loss was accepted could have deleted | [seeds-2](bugs/seeds-2-deletion-after-accepted-loss-misses-joined-index.md) | The same |
 | Every deleted index is retained in one form, outside its stream and its merge | [horizon-1](bugs/horizon-1-deleted-generation-loses-tail.md) | Disk, until the followers have mirrored the deletion |

@@ -12,5 +12,5 @@ Status: fixed
   `PageJoin.planNewWrite` stores the leader's later version as a new write.
 - **Rejected.** Skipping a replicated version wherever the id has a record would also keep an older version from the first copy. That copy's documents are new writes
   by then, and no longer have the origins that would order the two.
-- **Fix.** A cluster with an unfollowed index gets 400 for `PUT /_failover/group` (`GroupAdmissionTest`), so no such copy becomes new writes. Its user copies the documents and deletes the index first.
+- **Fix.** A cluster with an unfollowed index gets 400 for `PUT /_failover/group` (`UnfollowedIndexGuardTest`), so no such copy becomes new writes. Its user copies the documents and deletes the index first.
 - **Script.** `system-tests/cases/catalog/overlap_1_second_unfollowed_copy_stores_stale_version.py`

@@ -12,6 +12,6 @@ Status: fixed
 - **Why the fix of collision-1 does not apply.** A group stores the copy's documents as new writes in the hidden index. Their origins would repeat those of the target, which lost a
   version in [workload-8](workload-8-unfollowed-copy-of-hidden-index.md). Under separate names, a user may have deleted a duplicate, and a join would delete the remaining copy too.
 - **Not tried.** Storing a joiner's copy of a hidden index in a `join_branch`, like a joiner's own index.
-- **Fix.** A cluster with an unfollowed index gets 400 for `PUT /_failover/group` (`GroupAdmissionTest`). Its user copies the documents and deletes the index first.
+- **Fix.** A cluster with an unfollowed index gets 400 for `PUT /_failover/group` (`UnfollowedIndexGuardTest`). Its user copies the documents and deletes the index first.
 - **What remains.** After a promotion in the other cases above, the index keeps a recovered name, and `NAME*` can return a document from both. Each index by itself, and each alias, is right.
 - **Script.** `system-tests/cases/catalog/twins_2_released_index_repeats_merged_documents.py`

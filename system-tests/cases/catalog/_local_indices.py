@@ -37,11 +37,19 @@ def list_kept_markers(port, index):
     return {source["marker"] for source in list_sources(port, index + "*") + conflicts}
 
 
-def promote_during_partition(cluster, region):
-    port = cluster.get_port(region)
+def promote_region(port: int, unfollowed_index: str | None = None) -> None:
+    """Waits until the promoted cluster is writable. With unfollowed_index, it requires the 400 that names it, and then sets force."""
+    if unfollowed_index:
+        status, response = send_request(port, "POST", "/_failover/promote", timeout=70)
+        if status != 400 or unfollowed_index not in json.dumps(response):
+            raise RuntimeError(f"the promotion on port {port} with the unfollowed {unfollowed_index} got status {status}: {response}")
+    call_api(port, "POST", "/_failover/promote?force=true" if unfollowed_index else "/_failover/promote")
+    wait_until(lambda: is_writable(port), 30, f"port {port} is writable")
+
+
+def promote_during_partition(cluster, region, unfollowed_index=None):
     cluster.run_command("partition", "home", "east")
-    call_api(port, "POST", "/_failover/promote")
-    wait_until(lambda: is_writable(port), 30, f"{region} is writable")
+    promote_region(cluster.get_port(region), unfollowed_index)
 
 
 def merge_former_leader(cluster, leader_port):

@@ -1,7 +1,7 @@
 """Helpers of the cases that promote home, east and west in turn, without a group."""
 import json
 
-from _local_indices import put_documents, wait_for_count
+from _local_indices import promote_region, put_documents, wait_for_count
 
 from common import call_api, send_request, wait_until
 
@@ -26,11 +26,6 @@ def isolate_region(cluster, region):
     for other in REGIONS:
         if other != region:
             cluster.run_command("partition", region, other)
-
-
-def promote_region(port):
-    call_api(port, "POST", "/_failover/promote")
-    wait_until(lambda: send_request(port, "GET", "/_failover/writable")[0] == 200, 30, f"port {port} is writable")
 
 
 def unfollow_index(port, index):

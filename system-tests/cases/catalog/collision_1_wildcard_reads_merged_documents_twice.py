@@ -5,8 +5,8 @@ Steps: those of joins-2, without the alias.
 Expected: `orders*` returns each document once. Actual: it returns home's from both indices.
 --control leaves out the unfollow.
 """
-from _local_indices import IS_CONTROL, list_kept_markers, list_sources, merge_former_leader, put_documents, wait_for_count
-from _three_regions import follow_without_group, isolate_region, promote_region, unfollow_index
+from _local_indices import IS_CONTROL, list_kept_markers, list_sources, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import follow_without_group, isolate_region, unfollow_index
 
 from common import call_api, wait_until
 from faults import run_fault_scenario
@@ -31,7 +31,7 @@ def check_wildcard(cluster):
     put_documents(east, "sync", [1], "east")
     wait_for_count(west, "sync", 2)
     isolate_region(cluster, "west")
-    promote_region(west)
+    promote_region(west, unfollowed_index=None if IS_CONTROL else "orders")
     # Epochs of one number have a random order, so it takes two promotions to exceed west's.
     for port in (home, east):
         promote_region(port)

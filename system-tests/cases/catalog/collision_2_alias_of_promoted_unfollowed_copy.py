@@ -6,8 +6,8 @@ Then west is promoted, and adopts east's index under a recovered name.
 Expected: the alias returns no document twice. Actual: it returns home's from both indices.
 --control leaves out the unfollow.
 """
-from _local_indices import IS_CONTROL, list_kept_markers, list_sources, merge_former_leader, put_documents, wait_for_count
-from _three_regions import follow_without_group, isolate_region, promote_region, unfollow_index
+from _local_indices import IS_CONTROL, list_kept_markers, list_sources, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import follow_without_group, isolate_region, unfollow_index
 
 from common import call_api, send_request, wait_until
 from faults import run_fault_scenario
@@ -29,7 +29,7 @@ def check_alias(cluster):
     put_documents(east, "sync", [1], "east")
     wait_for_count(west, "sync", 2)
     isolate_region(cluster, "west")
-    promote_region(west)
+    promote_region(west, unfollowed_index=None if IS_CONTROL else "orders")
     merge_former_leader(cluster, west)
     wait_until(lambda: list_kept_markers(west, "orders") == all_markers, 60, "west has every write")
     actual = sorted(source["marker"] for source in list_sources(west, "sales"))

@@ -6,8 +6,8 @@ puts id 6 in the recovered index and deletes id 6 in `orders`. West, which has h
 Expected: the put stays. Actual: it is in no index and no conflict entry.
 --control leaves out the delete.
 """
-from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, put_documents, wait_for_count
-from _three_regions import REGIONS, delete_absent_ids, isolate_region, promote_east_without_merge, promote_region
+from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import REGIONS, delete_absent_ids, isolate_region, promote_east_without_merge
 
 from common import call_api, wait_until
 from faults import run_fault_scenario

@@ -8,8 +8,8 @@ Expected: `orders` has every write. Actual: it lacks home's last one.
 """
 import time
 
-from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, put_documents, wait_for_count
-from _three_regions import follow_without_group, isolate_region, promote_region
+from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import follow_without_group, isolate_region
 
 from common import call_api, send_request, wait_until
 from faults import run_fault_scenario

@@ -6,8 +6,8 @@ West is promoted too, and writes nothing. East reports to west, and then home re
 Expected: only east's document. Actual: home's too.
 --control lets home report first.
 """
-from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, put_documents, wait_for_count
-from _three_regions import follow_without_group, promote_east_without_merge, promote_region
+from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import follow_without_group, promote_east_without_merge
 
 from common import call_api, wait_until
 from faults import run_fault_scenario

@@ -5,8 +5,8 @@ Steps: those of workload-8, with a template that gives `orders` an alias.
 Expected: the alias returns every write once. Actual: it returns home's from the recovered index too.
 --control leaves out the unfollow.
 """
-from _local_indices import IS_CONTROL, list_kept_markers, list_sources, merge_former_leader, put_documents, wait_for_count
-from _three_regions import follow_without_group, isolate_region, promote_region, unfollow_index
+from _local_indices import IS_CONTROL, list_kept_markers, list_sources, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import follow_without_group, isolate_region, unfollow_index
 
 from common import call_api, send_request, wait_until
 from faults import run_fault_scenario
@@ -33,7 +33,7 @@ def check_alias(cluster):
     put_documents(east, "sync", [1], "east")
     wait_for_count(west, "sync", 2)
     isolate_region(cluster, "west")
-    promote_region(west)
+    promote_region(west, unfollowed_index=None if IS_CONTROL else "orders")
     # Epochs of one number have a random order, so it takes two promotions to exceed west's.
     promote_region(home)
     wait_for_merges(home)

@@ -5,8 +5,8 @@ Steps: as in simulator-2, but home creates `orders` again after the deletion. It
 Expected: `orders` has east's document and those of home's new index. Actual: home's are in `orders-recovered-...`.
 --control lets home report before west.
 """
-from _local_indices import IS_CONTROL, list_sources, merge_former_leader, put_documents, wait_for_count
-from _three_regions import follow_without_group, isolate_region, promote_region
+from _local_indices import IS_CONTROL, list_sources, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import follow_without_group, isolate_region
 
 from common import call_api, wait_until
 from faults import run_fault_scenario

@@ -33,7 +33,7 @@ def check_expiry(cluster):
     call_api(east, "PUT", "/orders/_settings", {"index.lifecycle.name": "scratch"})
     if IS_CONTROL:
         wait_until(lambda: "scratch" not in str(call_api(east, "GET", "/orders*/_settings")), 40, "east's copy expires")
-    promote_during_partition(cluster, "east")
+    promote_during_partition(cluster, "east", unfollowed_index=None if IS_CONTROL else "orders")
     if not IS_CONTROL:
         put_policy(east, "scratch", "20s")
         wait_until(lambda: count_documents(east, "orders")[0] == 404, 40, "east's copy expires")

@@ -43,7 +43,7 @@ def check_policy(cluster):
     call_api(home, "POST", "/orders/_ccr/unfollow")
     call_api(home, "PUT", "/orders/_settings", {"index.lifecycle.name": "scratch"})
     expected = put_documents(east, "orders", range(10, 15), "east")
-    promote_during_partition(cluster, "home")
+    promote_during_partition(cluster, "home", unfollowed_index="orders")
     merge_former_leader(cluster, home)
     wait_until(lambda: count_documents(home, "orders")[0] == 404, max(0, expiry_time - time.monotonic()) + 10)
     lost = expected - list_kept_markers(home, "orders")

@@ -23,7 +23,7 @@ def check_deletes(cluster):
         if status not in (200, 404):
             raise RuntimeError(f"the delete of {document_id} got status {status}")
     expected |= put_documents(home, "orders", range(10, 15), "home")
-    promote_during_partition(cluster, "east")
+    promote_during_partition(cluster, "east", unfollowed_index="orders")
     merge_former_leader(cluster, east)
     call_api(east, "POST", "/_refresh")
     actual = {source["marker"] for source in list_sources(east, "orders")}

@@ -7,9 +7,9 @@ name, and a user deletes it. Home takes no further write, and returns.
 Expected: no stream. Actual: the stream with home's events.
 --control unfollows one index.
 """
-from _local_indices import IS_CONTROL, list_sources, merge_former_leader, put_documents, wait_for_count
+from _local_indices import IS_CONTROL, list_sources, merge_former_leader, promote_region, put_documents, wait_for_count
 
-from common import STREAM_TEMPLATE, call_api, is_writable, wait_until, write_events
+from common import STREAM_TEMPLATE, call_api, wait_until, write_events
 from faults import list_backing_indices, run_fault_scenario
 
 
@@ -24,8 +24,7 @@ def check_deletion(cluster):
         call_api(east, "POST", f"/{name}/_ccr/unfollow")
     cluster.run_command("partition", "home", "east")
     write_events(home, "ev-a", range(10, 15), use_ids=True)
-    call_api(east, "POST", "/_failover/promote")
-    wait_until(lambda: is_writable(east), 30, "east is writable")
+    promote_region(east, unfollowed_index="orders-0")
     write_events(east, "ev-a", range(10, 15), use_ids=True)
     call_api(east, "DELETE", "/_data_stream/ev-a")
     merge_former_leader(cluster, east)

@@ -5,8 +5,8 @@ Steps: as in united-1, but west stays the leader, and merges east's `orders` int
 Expected: east's version of id 7 is in convoy-conflicts. Actual: it is nowhere.
 --control leaves out the delete.
 """
-from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, put_documents
-from _three_regions import erase_hidden_document, merge_without_west, promote_region
+from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, promote_region, put_documents
+from _three_regions import erase_hidden_document, merge_without_west
 
 from common import wait_until
 from faults import run_fault_scenario

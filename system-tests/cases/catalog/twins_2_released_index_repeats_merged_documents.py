@@ -5,8 +5,8 @@ Steps: west unfollows home's `orders`. East is promoted, creates its own `orders
 Expected: west gets 400 until it has copied and deleted its index, and `orders*` returns each document once. Actual: it returns home's from both indices.
 --control leaves out the unfollow.
 """
-from _local_indices import IS_CONTROL, list_kept_markers, list_sources, merge_former_leader, put_documents, wait_for_count
-from _three_regions import REGIONS, enter_group_after_copying, follow_without_group, isolate_region, promote_region, unfollow_index
+from _local_indices import IS_CONTROL, list_kept_markers, list_sources, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import REGIONS, enter_group_after_copying, follow_without_group, isolate_region, unfollow_index
 
 from common import call_api, wait_until
 from faults import run_fault_scenario

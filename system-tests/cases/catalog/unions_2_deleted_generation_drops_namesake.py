@@ -6,8 +6,8 @@ Home and west are promoted in turn, and home deletes its first generation. Then 
 Expected: east's event stays. Actual: no region has it.
 --control leaves out the deletion.
 """
-from _local_indices import IS_CONTROL, merge_former_leader, put_documents, wait_for_count
-from _three_regions import follow_without_group, isolate_region, promote_region
+from _local_indices import IS_CONTROL, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import follow_without_group, isolate_region
 
 from common import STREAM_TEMPLATE, call_api, count_documents, send_request, wait_until, write_events
 from faults import list_backing_indices, run_fault_scenario

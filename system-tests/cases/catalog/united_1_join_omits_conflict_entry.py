@@ -6,8 +6,8 @@ which it also erases from the hidden index. West has not mirrored the merge. It 
 Expected: east's version is in convoy-conflicts. Actual: it is nowhere.
 --control leaves out the delete.
 """
-from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, put_documents, wait_for_count
-from _three_regions import erase_hidden_document, merge_without_west, promote_region
+from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import erase_hidden_document, merge_without_west
 
 from common import wait_until
 from faults import run_fault_scenario

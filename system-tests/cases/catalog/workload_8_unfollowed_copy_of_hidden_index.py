@@ -6,8 +6,8 @@ West deletes east's ids, which its copy lacks. West is promoted during a partiti
 Expected: east's documents stay. Actual: they are in no index and no conflict entry.
 --control leaves out the deletes.
 """
-from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, put_documents, wait_for_count
-from _three_regions import delete_absent_ids, follow_without_group, isolate_region, promote_region, unfollow_index
+from _local_indices import IS_CONTROL, list_kept_markers, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import delete_absent_ids, follow_without_group, isolate_region, unfollow_index
 
 from common import count_documents, wait_until
 from faults import run_fault_scenario
@@ -28,7 +28,7 @@ def check_documents(cluster):
     delete_absent_ids(west, "orders", [] if IS_CONTROL else range(10, 15))
     expected |= put_documents(west, "orders", range(100, 120), "west")
     isolate_region(cluster, "west")
-    promote_region(west)
+    promote_region(west, unfollowed_index="orders")
     # Epochs of one number have a random order, so it takes two promotions to exceed west's.
     promote_region(home)
     put_documents(home, "sync", [2], "home")

@@ -6,16 +6,16 @@ West is promoted and merges east's copy. Home is promoted and merges the result.
 Expected: west's version is visible. Actual: east's deleted version is.
 --control leaves out west's write.
 """
-from _local_indices import IS_CONTROL, list_sources, merge_former_leader, put_documents, wait_for_count
-from _three_regions import follow_without_group, isolate_region, promote_region, unfollow_index
+from _local_indices import IS_CONTROL, list_sources, merge_former_leader, promote_region, put_documents, wait_for_count
+from _three_regions import follow_without_group, isolate_region, unfollow_index
 
 from common import call_api
 from faults import run_fault_scenario
 
 
-def promote_and_merge(cluster, region):
+def promote_and_merge(cluster, region, unfollowed_index=None):
     isolate_region(cluster, region)
-    promote_region(cluster.get_port(region))
+    promote_region(cluster.get_port(region), unfollowed_index)
     merge_former_leader(cluster, cluster.get_port(region))
 
 
@@ -32,8 +32,8 @@ def check_delete(cluster):
     wait_for_count(home, "orders", 2)
     unfollow_index(home, "orders")
     call_api(east, "DELETE", "/orders/_doc/5")
-    promote_and_merge(cluster, "west")
-    promote_and_merge(cluster, "home")
+    promote_and_merge(cluster, "west", unfollowed_index="orders")
+    promote_and_merge(cluster, "home", unfollowed_index="orders")
     call_api(home, "POST", "/_refresh")
     actual = {source["marker"] for source in list_sources(home, "orders")}
     return actual != expected, f"missing {sorted(expected - actual)}, unexpected {sorted(actual - expected)}"

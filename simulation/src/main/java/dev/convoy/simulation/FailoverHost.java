@@ -11,6 +11,7 @@ import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
 import dev.convoy.protocol.failover.LeaderAuthority;
+import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.PeerRequest;
 import dev.convoy.protocol.failover.RenewalPipeline;
 import java.util.ArrayList;
@@ -56,11 +57,17 @@ final class FailoverHost {
   }
 
   void tick() {
+    boolean wasPromoting = agent.isPromoting();
     var requests =
         process.controller.compute(
             loop.getWallTimeMillis(),
             transaction ->
                 agent.tick(transaction, loop.getNanoTime(), process.controller::isBehind));
+    if (wasPromoting
+        && !agent.isPromoting()
+        && agent.getPromotionFailure() == ManualPromotion.Failure.UNFOLLOWED_INDEX) {
+      loop.execute(() -> process.submitTask(() -> world.refusedPromotionHandler.accept(process)));
+    }
     pipeline.releaseOutput(
         getPendingCluster(),
         RenewalPipeline.isRenewal(agent, requests),

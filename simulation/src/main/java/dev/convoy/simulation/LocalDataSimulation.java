@@ -23,17 +23,31 @@ public final class LocalDataSimulation {
   private final Simulation simulation;
   private final LocalDataWorkload workload;
 
-  private LocalDataSimulation(World world) {
+  private LocalDataSimulation(World world, boolean forcesPromotions) {
     this.world = world;
     simulation = new Simulation(world);
     workload = new LocalDataWorkload(world);
+    world.refusedPromotionHandler =
+        forcesPromotions ? workload::forcePromotion : workload::retryPromotion;
   }
 
-  /** Runs one seed. */
+  /** Runs one seed in which the operator deletes the unfollowed indices that block a promotion. */
   public static Simulation.Result runSeed(long seed, @Nullable PrintStream traceOutput) {
+    return runSimulation(seed, /* forcesPromotions= */ false, traceOutput);
+  }
+
+  /** Runs one seed in which the operator keeps those indices, and forces the promotion. */
+  public static Simulation.Result runForcedSeed(long seed, @Nullable PrintStream traceOutput) {
+    return runSimulation(seed, /* forcesPromotions= */ true, traceOutput);
+  }
+
+  private static Simulation.Result runSimulation(
+      long seed, boolean forcesPromotions, @Nullable PrintStream traceOutput) {
     var scheduler = new Scheduler(seed, traceOutput);
     var world = new World(scheduler, sampleScenario(scheduler));
-    String failure = Simulation.findFailure(new LocalDataSimulation(world)::runPhases, traceOutput);
+    String failure =
+        Simulation.findFailure(
+            new LocalDataSimulation(world, forcesPromotions)::runPhases, traceOutput);
     return new Simulation.Result(seed, failure, world.counters);
   }
 

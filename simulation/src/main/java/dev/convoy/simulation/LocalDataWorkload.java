@@ -12,6 +12,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Rollover;
+import dev.convoy.protocol.controller.leadership.UnfollowedIndexGuard;
 import java.util.List;
 
 /**
@@ -58,14 +59,33 @@ final class LocalDataWorkload {
       process.controller.execute(putGroup, process.loop.getWallTimeMillis());
     } catch (ConvoyException refusal) {
       world.countEvent("refused groups");
-      for (IndexInfo index : process.controller.getState().indicesByName().values()) {
-        if (!index.hasFollow() && index.getUnfollowIdsCount() > 0) {
-          runCommand(
-              process,
-              index.getStream().isEmpty()
-                  ? Command.newBuilder().setDeleteIndex(index.getUuid()).build()
-                  : Command.newBuilder().setDeleteStream(index.getStream()).build());
-        }
+      deleteUnfollowedIndices(process);
+    }
+  }
+
+  /** Deletes the unfollowed indices and repeats the promotion, as its error asks. */
+  void retryPromotion(ControllerProcess process) {
+    world.countEvent("refused promotions");
+    deleteUnfollowedIndices(process);
+    if (!UnfollowedIndexGuard.blocksPromotion(process.controller.getState())) {
+      process.failover.requestPromotion(false);
+    }
+  }
+
+  /** Repeats a refused promotion with {@code force}, which joins the copies of those indices. */
+  void forcePromotion(ControllerProcess process) {
+    world.countEvent("forced promotions");
+    process.failover.requestPromotion(true);
+  }
+
+  private void deleteUnfollowedIndices(ControllerProcess process) {
+    for (IndexInfo index : process.controller.getState().indicesByName().values()) {
+      if (!index.hasFollow() && index.getUnfollowIdsCount() > 0) {
+        runCommand(
+            process,
+            index.getStream().isEmpty()
+                ? Command.newBuilder().setDeleteIndex(index.getUuid()).build()
+                : Command.newBuilder().setDeleteStream(index.getStream()).build());
       }
     }
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,6 +44,11 @@ public final class SimulationCommand implements Callable<Integer> {
   @Option(names = "--local", description = "Let followers unfollow, and change their patterns.")
   boolean hasLocalData;
 
+  @Option(
+      names = "--reunions",
+      description = "As --local, but force promotions with unfollowed indices.")
+  boolean hasReunions;
+
   @Option(names = "--undelete", description = "Delete and restore streams and indices.")
   boolean hasUndelete;
 
@@ -74,20 +80,28 @@ public final class SimulationCommand implements Callable<Integer> {
 
   private boolean runSeed(long seed) {
     PrintStream traceOutput = tracing ? System.out : null;
-    Simulation.Result result =
-        hasUndelete
-            ? UndeleteSimulation.runSeed(seed, traceOutput)
-            : isCatalogOnly
-                ? hasLocalData
-                    ? CatalogSimulation.runLocalSeed(seed, traceOutput)
-                    : CatalogSimulation.runSeed(seed, traceOutput)
-                : hasLocalData
-                    ? LocalDataSimulation.runSeed(seed, traceOutput)
-                    : Simulation.runSeed(seed, nodeCount, traceOutput);
+    Simulation.Result result = runSelectedMode(seed, traceOutput);
     result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
     if (result.failure() != null) {
       System.out.println("seed " + seed + ": " + result.failure());
     }
     return result.failure() == null;
+  }
+
+  private Simulation.Result runSelectedMode(long seed, @Nullable PrintStream traceOutput) {
+    if (hasUndelete) {
+      return UndeleteSimulation.runSeed(seed, traceOutput);
+    }
+    if (isCatalogOnly) {
+      return hasLocalData || hasReunions
+          ? CatalogSimulation.runLocalSeed(seed, traceOutput)
+          : CatalogSimulation.runSeed(seed, traceOutput);
+    }
+    if (hasReunions) {
+      return LocalDataSimulation.runForcedSeed(seed, traceOutput);
+    }
+    return hasLocalData
+        ? LocalDataSimulation.runSeed(seed, traceOutput)
+        : Simulation.runSeed(seed, nodeCount, traceOutput);
   }
 }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Everything that one run's components share. */
 final class World {
@@ -37,6 +38,9 @@ final class World {
 
   /** How often each notable event occurred, which shows what a set of seeds covers. */
   final Map<String, Long> counters = new TreeMap<>();
+
+  /** What the operator does after an unfollowed index has made a promotion fail. */
+  Consumer<ControllerProcess> refusedPromotionHandler = _ -> {};
 
   boolean faultsStarted;
   boolean writesEnded;

@@ -45,4 +45,9 @@ class LocalDataMutationTest extends MutationTestCase {
   Class<?> getSimulationClass() {
     return LocalDataSimulation.class;
   }
+
+  @Override
+  String getRunMethodName() {
+    return "runForcedSeed";
+  }
 }

@@ -377,7 +377,7 @@ public final class FailoverAgent {
     ClusterInfo cluster = transaction.getCluster();
     if (promotion != null) {
       promotion.recheckSkippedIndices(transaction);
-      switch (promotion.advance(transaction.getCluster(), peers, isBehind, nowNanos)) {
+      switch (promotion.advance(transaction.getState(), peers, isBehind, nowNanos)) {
         case WAIT -> {}
         case REQUEST_VOTES -> advanceElection(transaction, nowNanos);
         case TAKE_OVER -> takeOver(transaction, nowNanos);

@@ -13,6 +13,7 @@ import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.leadership.UnfollowedIndexGuard;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.time.Duration;
 import java.util.Map;
@@ -58,7 +59,9 @@ public final class ManualPromotion {
     /** The leader is reachable, and this cluster did not get all its writes in time. */
     NOT_CAUGHT_UP,
     /** The leader is unreachable, and would answer complete reads beside this cluster. */
-    UNLISTED
+    UNLISTED,
+    /** This cluster has an unfollowed index, which the promotion would join with the leader's. */
+    UNFOLLOWED_INDEX
   }
 
   /** What the promotion needs next. */
@@ -88,12 +91,17 @@ public final class ManualPromotion {
   }
 
   /** Asks a reachable leader to stop its writes, and returns the next step. */
-  Step advance(ClusterInfo cluster, Peers peers, BooleanSupplier isBehind, long nowNanos) {
+  Step advance(ClusterState state, Peers peers, BooleanSupplier isBehind, long nowNanos) {
+    ClusterInfo cluster = state.cluster();
     boolean isLeader = Leadership.isLeader(cluster);
     if (isLeader
         && !Leadership.isHandingOver(cluster)
         && !(forced && Leadership.hasGroup(cluster))) {
       return Step.FINISH;
+    }
+    // Every step checks this, because a user can unfollow an index while the promotion waits.
+    if (!forced && UnfollowedIndexGuard.blocksPromotion(state)) {
+      return recordFailure(Failure.UNFOLLOWED_INDEX);
     }
     if (nowNanos - startNanos > TIMEOUT.toNanos()) {
       return recordFailure(Failure.NOT_ELECTED);

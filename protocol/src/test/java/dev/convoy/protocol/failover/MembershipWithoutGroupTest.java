@@ -12,6 +12,7 @@ import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.LeaderRecord;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.model.proto.Unfollow;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.leadership.Boots;
@@ -29,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Without a group, no leader answers as complete beside a follower that could be promoted. */
@@ -398,6 +400,59 @@ class MembershipWithoutGroupTest {
     return cluster;
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void unfollowedIndexBlocksAPromotionUntilItIsDeletedOrForceIsSet(
+      boolean isLeaderReachable, boolean isForced) {
+    var home = new Cluster("home", "east");
+    Cluster east = startFollowerOfOrders(home);
+    east.unfollowOrders();
+    home.acceptsRequests = isLeaderReachable;
+
+    east.agent.requestPromotion(false, nowNanos);
+    runSeconds(1);
+
+    assertThat(east.agent.getPromotionFailure())
+        .isEqualTo(ManualPromotion.Failure.UNFOLLOWED_INDEX);
+    assertThat(home.getInfo())
+        .matches(Leadership::isLeader)
+        .matches(info -> !Leadership.isHandingOver(info));
+
+    home.acceptsRequests = false;
+    if (!isForced) {
+      east.fixture.deleteIndex("orders");
+    }
+    east.agent.requestPromotion(isForced, nowNanos);
+    runSeconds(12);
+
+    assertThat(east.getInfo()).matches(Leadership::isLeader);
+  }
+
+  @Test
+  void unfollowDuringAPromotionMakesItFail() {
+    var home = new Cluster("home", "east");
+    Cluster east = startFollowerOfOrders(home);
+    home.acceptsRequests = false;
+    east.agent.requestPromotion(false, nowNanos);
+    runSeconds(2);
+    assertThat(east.agent.isPromoting()).isTrue();
+
+    east.unfollowOrders();
+    runSeconds(12);
+
+    assertThat(east.agent.getPromotionFailure())
+        .isEqualTo(ManualPromotion.Failure.UNFOLLOWED_INDEX);
+    assertThat(east.getInfo().getLeader()).isEqualTo("home");
+  }
+
+  private Cluster startFollowerOfOrders(Cluster home) {
+    Cluster east = startFollower("east");
+    runSeconds(5);
+    home.fixture.create("orders");
+    east.fixture.follow(home.fixture, "orders");
+    return east;
+  }
+
   private Cluster startFollower(String name) {
     var follower = new Cluster(name, "home");
     follower.commit(transaction -> Following.join(transaction, "home"));
@@ -411,7 +466,7 @@ class MembershipWithoutGroupTest {
     }
   }
 
-  /** A cluster without indices, on a network without delay. */
+  /** A cluster without shard copies, on a network without delay. */
   private final class Cluster {
     final ControllerFixture fixture;
     FailoverAgent agent;
@@ -456,6 +511,13 @@ class MembershipWithoutGroupTest {
       fixture.execute(
           Command.newBuilder()
               .setSetFailoverGroup(FailoverGroup.newBuilder().addAllClusters(List.of(members))));
+    }
+
+    void unfollowOrders() {
+      fixture.execute(
+          Command.newBuilder()
+              .setUnfollow(
+                  Unfollow.newBuilder().addIndexUuids(fixture.getIndex("orders").getUuid())));
     }
 
     void acceptLoss() {

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.RecordRequest;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +165,31 @@ class SeparateDeletesTest extends ThreeRegionTestCase {
     home.importTail(east);
 
     assertThat(home.findSource("id")).isEqualTo("{'v':1}");
+  }
+
+  /** A put replaces home's version. An update joins it, into a version that east has not seen. */
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      delimiter = '|',
+      value = {"INDEX |", "UPDATE | {'home':1,'west':1}"})
+  void deleteRemovesASeenWriteUnlessItIsJoinedWithAnUnseenPut(
+      WriteItem.Type type, @Nullable String expectedSource) throws IOException {
+    east.setSeparateUntil(4);
+    west.follow(home, ALL_RECORDS);
+    west.startEpoch(2);
+    west.write(type, "shared", "{'west':1}");
+    east.follow(west, ALL_RECORDS);
+    home.write(INDEX, "shared", "{'home':1}");
+    east.startEpoch(3);
+    east.write(INDEX, "shared", "{'east':1}");
+    east.write(DELETE, "shared", "");
+    west.importTail(home);
+    east.startEpoch(4);
+
+    east.importTail(west);
+
+    assertThat(east.findSource("shared")).isEqualTo(expectedSource);
   }
 
   @Test

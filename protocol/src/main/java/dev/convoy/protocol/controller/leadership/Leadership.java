@@ -211,7 +211,7 @@ public final class Leadership {
         Following.join(transaction, group.getFirst());
       }
       if (!hasGroup(current)) {
-        GroupAdmission.checkIndices(transaction.getState());
+        UnfollowedIndexGuard.checkGroupEntry(transaction.getState());
       }
     }
     boolean confirmed = !group.isEmpty() && isLeader(transaction.getCluster());

@@ -24,8 +24,8 @@ import java.util.stream.Stream;
 
 /**
  * An unfollowed index keeps its UUID, so a promotion unites it with the leader's copy. What a user
- * did until then was meant for one copy only. {@code GroupAdmission} keeps such an index out of a
- * failover group, but a group that an earlier release formed can still offer one.
+ * did until then was meant for one copy only. {@code UnfollowedIndexGuard} keeps such an index out
+ * of a failover group, but a group that an earlier release formed can still offer one.
  */
 public final class UnfollowedCopies {
   private UnfollowedCopies() {}

@@ -12,6 +12,7 @@ import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.RoleChanges;
+import dev.convoy.protocol.controller.leadership.UnfollowedIndexGuard;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
 import dev.convoy.protocol.failover.LeaderAuthority;
@@ -236,7 +237,10 @@ final class FailoverDriver {
       } else {
         result.completeExceptionally(
             new ConvoyException(
-                ErrorCode.PROMOTION_FAILED, describeFailure(failure, state.cluster())));
+                failure == ManualPromotion.Failure.UNFOLLOWED_INDEX
+                    ? ErrorCode.ILLEGAL_ARGUMENT
+                    : ErrorCode.PROMOTION_FAILED,
+                describeFailure(failure, state)));
       }
     }
     promotionResults.clear();
@@ -265,7 +269,8 @@ final class FailoverDriver {
     }
   }
 
-  private static String describeFailure(ManualPromotion.Failure failure, ClusterInfo cluster) {
+  private static String describeFailure(ManualPromotion.Failure failure, ClusterState state) {
+    ClusterInfo cluster = state.cluster();
     String leader = cluster.getLeader();
     return "cluster [%s] was not promoted: ".formatted(cluster.getName())
         + switch (failure) {
@@ -281,6 +286,9 @@ final class FailoverDriver {
           case NOT_CAUGHT_UP ->
               "it did not get every write of [%s] within %d s, so that cluster resumes"
                   .formatted(leader, ManualPromotion.DRAIN_TIMEOUT.toSeconds());
+          case UNFOLLOWED_INDEX ->
+              "it has the unfollowed indices or streams %s; copy the documents that you need to an index or stream of another name, delete the unfollowed ones here, and retry"
+                  .formatted(UnfollowedIndexGuard.listUnfollowedNames(state));
           case UNLISTED ->
               "it is outside the group of [%s] or has a restricted certificate, so that cluster would go on answering complete reads; stop that cluster and set [force=true]"
                   .formatted(leader);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** East has unfollowed home's index {@code orders}. */
-class GroupAdmissionTest {
+class UnfollowedIndexGuardTest {
   private final ControllerFixture home = new ControllerFixture("home", 3, "east", "west");
   private final ControllerFixture east = new ControllerFixture("east", 3, "home", "west");
 
@@ -57,6 +57,19 @@ class GroupAdmissionTest {
     putGroup();
 
     assertThat(Leadership.hasGroup(east.getState().cluster())).isTrue();
+  }
+
+  @Test
+  void indexBlocksNoPromotionInAGroupThatAnEarlierReleaseFormed() {
+    assertThat(UnfollowedIndexGuard.blocksPromotion(east.getState())).isTrue();
+
+    east.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster ->
+                    cluster.getFailoverBuilder().addAllGroup(List.of("home", "east", "west"))));
+
+    assertThat(UnfollowedIndexGuard.blocksPromotion(east.getState())).isFalse();
   }
 
   private void assertGroupIsRefused() {
