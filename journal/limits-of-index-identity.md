@@ -28,7 +28,22 @@ unfollowed everything, leads itself as the first member of a new group, and only
 | 9f2f75ba | 2,500 from 94,000,000, and part of the next 2,500 | None of the former. [identity-7](bugs/identity-7-deletion-during-reunion-keeps-older-copy.md) in the latter |
 | 82a604e6 | 2,500 from 95,000,000, and part of the next 2,500 | [identity-8](bugs/identity-8-deleted-version-returns-from-third-copy.md) in the former. A stall in the latter, since fixed |
 
-No run of 5,000 fresh seeds has passed yet. Every remaining failure needs the promotion of a cluster that holds an unfollowed index, so refusing that promotion without `force` is the next rule.
+Later sweeps are in [simulation](simulation.md#sweeps).
+
+## Promotions with an unfollowed index
+
+The failures that remained after the rules above all needed the promotion of a cluster that holds an unfollowed index, and identity-7 lost a write. That promotion now gets 400 without `force`.
+The cost is a step in a documented failover: the user copies the documents and deletes the index. The code that joins the copies stays, for `force` and for indices that a release has already united.
+
+| Question | Decision | Rejected |
+|---|---|---|
+| A switchover | Refused too, before it stops the leader's writes | Allowing it: draining the leader does not order the operations of two copies |
+| A member of a group | Never refused, by election or by request. It holds such an index only if it entered under an earlier release, or as a leader that then found an earlier catalog | Refusing would stop the group from failing over, and `force` would take the member out of it |
+| An unfollow after the check | Every step of the promotion checks, including the transaction that begins the epoch | Refusing the unfollow: a promotion is not in the metadata, so a command cannot see it |
+| The documented remedy | Copy and delete, which works while the leader is dark | `force`, which also skips the drain and the check for an unlisted follower |
+| The simulator | `--local` follows the remedy. `--reunions` forces, and runs the mutants | Forcing in some seeds of `--local`, which would hide which of the two a sweep has tested |
+
+If the unfollow arrives after the leader has voted in a switchover, no cluster leads until an operator promotes one, as after any other lost vote.
 
 ## A retained deletion ends after 12 hours, or on a full disk
 

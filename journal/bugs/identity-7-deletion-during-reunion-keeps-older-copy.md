@@ -9,7 +9,7 @@ Status: fixed
 - **Cause.** A deletion of a formerly local index means only that copy before the copies are united, and all of them afterwards. In between it meant both.
 - **Fix.** From the first merge of another cluster's entry until the tails of all members have arrived, the deletion gets 503 (`UnfollowedCopies.checkDeletable`). `accept_loss` ends the wait.
 - **Cost.** An index that was ever unfollowed and united cannot be deleted while a member's tail is outstanding, also after later failovers.
-- **Rejected.** Letting the tombstone cover every copy of the UUID, which deletes writes that its author never saw. Refusing to promote a cluster with an unfollowed index
-  would end all reunions, but breaks a documented failover; it remains the next step if the simulator finds another lost write here.
+- **Rejected.** Letting the tombstone cover every copy of the UUID, which deletes writes that its author never saw. Since this bug, only a promotion with `force`
+  [unites the copies](../limits-of-index-identity.md#promotions-with-an-unfollowed-index).
 - **Not covered.** An expiry in the same interval. No seed has shown a loss from it.
 - **Test.** `RetainedDeletionsTest.unfollowedIndexIsNotDeletedWhileAnotherCopyIsBeingMergedIntoIt`
