@@ -374,10 +374,22 @@ final class LocalDataChecker {
               ? other.hasSeen(write)
                   || (!mayBeOffered
                       && (isOffered || other.log.branch.compareTo(write.log.branch) > 0))
-              : other.hasSeen(write) && !isOffered && !mayUpdateUnseenVersion(write, other);
+              : other.hasSeen(write) && !isOffered && !mayBeSpared(write, other);
       Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
           !isLater, () -> "%s is visible after %s".formatted(write, other));
     }
+  }
+
+  /** Returns whether {@code other}, or a delete after it in its copy, spares {@code write}. */
+  private boolean mayBeSpared(Write write, Write other) {
+    return writes.stream()
+        .filter(
+            delete ->
+                delete.equals(other)
+                    || (delete.id.equals(other.id)
+                        && delete.cluster.getName().equals(other.cluster.getName())
+                        && delete.hasSeen(other)))
+        .anyMatch(delete -> mayUpdateUnseenVersion(write, delete));
   }
 
   /**

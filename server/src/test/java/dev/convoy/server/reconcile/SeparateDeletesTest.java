@@ -178,7 +178,7 @@ class SeparateDeletesTest extends ThreeRegionTestCase {
     east.setSeparateUntil(4);
     west.follow(home, ALL_RECORDS);
     west.startEpoch(2);
-    west.write(type, "shared", "{'west':1}");
+    west.write(type, "shared", type == INDEX ? "{'west':1}" : "{'doc':{'west':1}}");
     east.follow(west, ALL_RECORDS);
     home.write(INDEX, "shared", "{'home':1}");
     east.startEpoch(3);
