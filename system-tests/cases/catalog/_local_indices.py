@@ -1,6 +1,7 @@
 """Helpers of the cases that merge a promoted follower's local indices. They use the regions home and east, without a group."""
 import json
 import sys
+from typing import Optional
 
 from common import call_api, count_documents, is_reconciled, is_writable, send_request, wait_until
 
@@ -37,7 +38,7 @@ def list_kept_markers(port, index):
     return {source["marker"] for source in list_sources(port, index + "*") + conflicts}
 
 
-def promote_region(port: int, unfollowed_index: str | None = None) -> None:
+def promote_region(port: int, unfollowed_index: Optional[str] = None) -> None:
     """Waits until the promoted cluster is writable. With unfollowed_index, it requires the 400 that names it, and then sets force."""
     if unfollowed_index:
         status, response = send_request(port, "POST", "/_failover/promote", timeout=70)
