@@ -270,8 +270,19 @@ final class LocalDataChecker {
                 deletion.cluster.getName().equals(clusterName)
                     || (Leadership.isLeader(deletion.cluster)
                         && !deletion.cluster.getCatalog().getPartial()))
-        .flatMap(deletion -> Stream.ofNullable(deletion.indicesByUuid.get(uuid)))
-        .anyMatch(index -> index.getUnfollowIdsList().contains(unfollowId));
+        .anyMatch(deletion -> listDeletedCopies(deletion, uuid).contains(unfollowId));
+  }
+
+  /** A follower deletes only its latest copy. A promotion has shared the earlier ones. */
+  private static List<Long> listDeletedCopies(Deletion deletion, long uuid) {
+    List<Long> unfollowIds =
+        deletion
+            .indicesByUuid
+            .getOrDefault(uuid, IndexInfo.getDefaultInstance())
+            .getUnfollowIdsList();
+    return Leadership.isLeader(deletion.cluster) || unfollowIds.isEmpty()
+        ? unfollowIds
+        : List.of(unfollowIds.getLast());
   }
 
   /**
