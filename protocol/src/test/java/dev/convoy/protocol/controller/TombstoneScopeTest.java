@@ -7,6 +7,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.Unfollow;
 import dev.convoy.protocol.controller.following.CatalogMirror;
 import dev.convoy.protocol.controller.leadership.MemberReports;
@@ -109,6 +110,29 @@ class TombstoneScopeTest extends TwoClusterTestCase {
 
     assertThat(leader.getState().indices()).doesNotContainKey(deleted.getUuid());
     assertThat(PendingDeletions.findTombstone(leader.getState(), deleted)).isPresent();
+  }
+
+  @Test
+  void repeatedMergeDoesNotRestartAVoidedDeletionOfAnEarlierEpoch() {
+    var west = new ControllerFixture("west", 3, "home", "east");
+    home.create("other");
+    home.create("orders");
+    west.follow(home, "*");
+    east.follow(home, "events-*");
+    home.deleteIndex("orders");
+    west.promote(2);
+    east.promote(3);
+    east.create("orders");
+    east.deleteIndex("orders");
+    mergeChangesOfHome();
+    east.update(transaction -> MemberReports.requestReport(transaction, "west"));
+    east.adopt(west);
+    assertThat(east.getIndex("orders").hasPendingDeletion()).isTrue();
+    east.report(east.getShard("orders"), ShardReport.newBuilder().setWrittenAfterDeletion(true));
+
+    mergeChangesOfHome();
+
+    assertThat(east.getIndex("orders").hasPendingDeletion()).isFalse();
   }
 
   @Test

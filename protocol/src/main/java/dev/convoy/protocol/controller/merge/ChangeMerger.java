@@ -96,6 +96,8 @@ final class ChangeMerger {
   private boolean isSparedByOwnTombstone(CatalogChange change) {
     ClusterState state = transaction.getState();
     return change.getMinEpoch() < CatalogChanges.getChange(state, change.getKey()).getMinEpoch()
+        // The marks are merged last, and a deferred adoption repeats this merge until then.
+        && !ReplacedTombstones.isRetained(state, change)
         && !CatalogMarks.covers(
             state.cluster().getCatalog().getSeenVersionsMap(), change.getOrigin());
   }

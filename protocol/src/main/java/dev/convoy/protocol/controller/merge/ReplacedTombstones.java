@@ -28,8 +28,7 @@ final class ReplacedTombstones {
     if (parts.isDeletionByUuid() || !FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
       return;
     }
-    String key =
-        ChangeKeys.formatReplacedPrefix(parts.getDeletedName()) + tombstone.getOrigin().getEpoch();
+    String key = formatKey(tombstone);
     CatalogChange.Builder retained = tombstone.toBuilder().setKey(key);
     CatalogChange existing = transaction.getState().changes().get(key);
     if (existing != null) {
@@ -40,6 +39,20 @@ final class ReplacedTombstones {
       }
     }
     transaction.putChange(retained.build());
+  }
+
+  /** Returns whether the record of the epoch of {@code tombstone} covers all that it deletes. */
+  static boolean isRetained(ClusterState state, CatalogChange tombstone) {
+    CatalogChange existing = state.changes().get(formatKey(tombstone));
+    return existing != null
+        && !ChangeKeys.parse(tombstone.getKey()).isDeletionByUuid()
+        && existing.getMinEpoch() <= tombstone.getMinEpoch()
+        && CatalogMarks.ORIGIN_ORDER.compare(existing.getOrigin(), tombstone.getOrigin()) >= 0;
+  }
+
+  private static String formatKey(CatalogChange tombstone) {
+    return ChangeKeys.formatReplacedPrefix(ChangeKeys.parse(tombstone.getKey()).getDeletedName())
+        + tombstone.getOrigin().getEpoch();
   }
 
   /** Returns the keys of the latest and the replaced tombstones of {@code name}. */
