@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
@@ -103,7 +104,9 @@ public final class Leadership {
       return;
     }
     RoleChanges.finishChange(transaction);
-    RetainedDeletions.releaseAll(transaction);
+    if (!Capability.RETAINED_TAILS.isActive(before)) {
+      RetainedDeletions.releaseAll(transaction);
+    }
     List<String> formerLeaders = listFormerLeaders(before, handover != Handover.NONE);
     boolean isTracked = Completeness.isTracked(before);
     List<String> peers =

@@ -118,6 +118,11 @@ public final class RoleChanges {
       Following.changeRole(transaction, updated.build(), List.of());
       return;
     }
+    if (ClusterState.isDeleted(index)) {
+      // It gets tail sources only if a member's catalog revives it.
+      Following.changeRole(transaction, updated.clearFollow().build(), List.of());
+      return;
+    }
     if (!index.hasFollow() && !change.getWasLeader()) {
       // A local index enters the shared catalog only now.
       updated.setOrigin(transaction.createOrigin()).clearStreamOrigin().setWasLocal(true);

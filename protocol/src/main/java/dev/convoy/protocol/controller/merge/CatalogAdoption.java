@@ -34,7 +34,7 @@ public final class CatalogAdoption {
 
   /** Applies the result of {@link CatalogExport#exportChanges}. */
   public static void applyChanges(Transaction transaction, MetadataDelta update) {
-    releaseListedIndices(transaction, update);
+    RetainedDeletions.releaseReplacedIndices(transaction, update);
     mergeChanges(transaction, ClusterState.EMPTY.apply(update));
     MemberReports.onChangesMerged(transaction, update.getCluster());
   }
@@ -50,7 +50,7 @@ public final class CatalogAdoption {
     boolean isApplied = true;
     if (update.getBaseVersion() == 0
         && transaction.getCluster().getFailover().getUnadoptedClustersList().contains(member)) {
-      releaseListedIndices(transaction, update);
+      RetainedDeletions.releaseReplacedIndices(transaction, update);
       ClusterState reported =
           RetainedDeletions.omitOtherCopies(
               ClusterState.EMPTY.apply(update.toBuilder().clearShards().build()),
@@ -91,8 +91,11 @@ public final class CatalogAdoption {
     if (isDeferred) {
       return false;
     }
-    ClusterState before = transaction.getState();
+    ClusterState withRetained = transaction.getState();
+    // A revived index counts as adopted.
+    ClusterState before = withRetained.omitDeletedIndices();
     transaction.runMerge(adoption::adoptIndices);
+    mergeRevivedEntries(transaction, withRetained);
     // The settings and aliases of the adopted indices were skipped the first time.
     mergeChanges(transaction, source);
     DisputedRetention.holdAdoptedIndices(transaction, before, source);
@@ -102,30 +105,13 @@ public final class CatalogAdoption {
     return true;
   }
 
-  /**
-   * Removes the {@link RetainedDeletions} that the merge of {@code update} may adopt again. It
-   * ignores the others, whose tails another member may still need.
-   */
-  private static void releaseListedIndices(Transaction transaction, MetadataDelta update) {
-    for (IndexInfo remote : update.getIndicesList()) {
-      IndexInfo local = transaction.getState().indices().get(remote.getUuid());
-      if (local != null
-          && ClusterState.isDeleted(local)
-          && mayOutliveDeletion(update.getCluster(), remote, local)) {
-        transaction.removeIndex(local);
-      }
-    }
-  }
-
-  /** Returns false if {@code member} has merely not mirrored the deletion of {@code deleted}. */
-  private static boolean mayOutliveDeletion(
-      ClusterInfo member, IndexInfo remote, IndexInfo deleted) {
-    return !remote.getOrigin().equals(deleted.getOrigin())
-        || remote.hasPendingDeletion()
-        || UnfollowedCopies.hasUnknownCopy(remote, deleted)
-        || CatalogMarks.BRANCH_ORDER.compare(
-                member.getCatalog().getLatestBranch(), deleted.getRetainedDeletion().getOrigin())
-            > 0;
+  /** Gives each index that was retained in {@code before} the fields and ranges of its own tail. */
+  private static void mergeRevivedEntries(Transaction transaction, ClusterState before) {
+    MetadataDelta.Builder revived = MetadataDelta.newBuilder().setCluster(before.cluster());
+    before.listDeletedIndices().stream()
+        .filter(retained -> transaction.getState().findIndex(retained.getUuid()) != null)
+        .forEach(revived::addIndices);
+    new IndexAdoption(transaction, ClusterState.EMPTY.apply(revived.build())).mergeSharedIndices();
   }
 
   /** Returns whether the member has lost, since its report, an index whose tail is awaited. */

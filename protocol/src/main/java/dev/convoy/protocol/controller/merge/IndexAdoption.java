@@ -66,7 +66,10 @@ final class IndexAdoption {
     this.source = source;
     member = source.cluster().getName();
     for (IndexInfo remote : source.indices().values()) {
-      if (!transaction.getState().indices().containsKey(remote.getUuid())) {
+      IndexInfo local = transaction.getState().indices().get(remote.getUuid());
+      if (local == null
+          || RetainedDeletions.mayBeRevived(
+              transaction.getCluster(), source.cluster(), remote, local)) {
         selectForAdoption(inheritPendingDeletion(remote))
             .map(
                 index ->
@@ -123,7 +126,8 @@ final class IndexAdoption {
   boolean awaitsDeletion() {
     ClusterState state = transaction.getState();
     for (IndexInfo index : missingIndices.values()) {
-      if (transaction.hasCommittedIndex(index.getUuid())) {
+      if (transaction.hasCommittedIndex(index.getUuid())
+          && !state.indices().containsKey(index.getUuid())) {
         return true;
       }
       String name = ClusterState.getAccessName(index);
@@ -526,7 +530,13 @@ final class IndexAdoption {
         builder, holders.stream().filter(holder -> !excluded.contains(holder)).toList());
     IndexInfo index =
         (neighbor == null ? builder : LocalSettings.inherit(builder, neighbor)).build();
-    Following.addRemoteIndex(transaction, index, neighbor);
+    if (transaction.getState().indices().containsKey(index.getUuid())) {
+      // The placements of a retained deletion stay, since its copies may hold a tail.
+      transaction.putIndex(index);
+      Following.changeRole(transaction, index, List.of());
+    } else {
+      Following.addRemoteIndex(transaction, index, neighbor);
+    }
     boolean isJoined = isOffered(remote) && ClusterState.isVisible(index);
     for (ShardPlacement shard : transaction.listShards(index)) {
       ShardPlacement.Builder updated = shard.toBuilder();

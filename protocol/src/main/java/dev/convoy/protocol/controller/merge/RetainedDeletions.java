@@ -33,8 +33,8 @@ import java.util.TreeSet;
  *
  * <p>The copies also stay until the store has their writes; see {@link DeletedIndices}.
  *
- * <p>A cluster calls {@link #releaseAll} before it merges a catalog, begins an epoch or changes its
- * lineage, so none of those steps sees a deleted index.
+ * <p>A holder that leads again keeps the copies until every member has reported. If it adopts the
+ * index from one of them, the entry is {@link #mayBeRevived revived} with those copies.
  */
 public final class RetainedDeletions {
   /** On a full disk, the last upload of a deleted index gets this long. */
@@ -128,6 +128,46 @@ public final class RetainedDeletions {
     return ClusterState.isDeleted(retained) && (isEarlierCopy || isLaterCopy);
   }
 
+  /** Removes the retained indices for which {@code update} lists another copy of their UUID. */
+  static void releaseReplacedIndices(Transaction transaction, MetadataDelta update) {
+    for (IndexInfo remote : update.getIndicesList()) {
+      IndexInfo local = transaction.getState().indices().get(remote.getUuid());
+      if (local != null
+          && ClusterState.isDeleted(local)
+          && mayOutliveDeletion(update.getCluster(), remote, local)
+          && !mayBeRevived(transaction.getCluster(), update.getCluster(), remote, local)) {
+        transaction.removeIndex(local);
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code local} is a deleted index, and {@code remote} an entry of the same copy
+   * in which {@code member} may have a later write. The adoption of {@code remote} then keeps the
+   * files, and the merged deletion removes them if it stands.
+   */
+  static boolean mayBeRevived(
+      ClusterInfo leader, ClusterInfo member, IndexInfo remote, IndexInfo local) {
+    return ClusterState.isDeleted(local)
+        && Capability.RETAINED_TAILS.isActive(leader)
+        && mayOutliveDeletion(member, remote, local)
+        && !isOtherCopy(local, remote)
+        && !IndexAdoption.isOffered(remote)
+        && !UnfollowedCopies.hasUnknownCopy(remote, local)
+        && !UnfollowedCopies.hasUnknownCopy(local, remote);
+  }
+
+  /** Returns false if {@code member} has merely not mirrored the deletion of {@code deleted}. */
+  private static boolean mayOutliveDeletion(
+      ClusterInfo member, IndexInfo remote, IndexInfo deleted) {
+    return !remote.getOrigin().equals(deleted.getOrigin())
+        || remote.hasPendingDeletion()
+        || UnfollowedCopies.hasUnknownCopy(remote, deleted)
+        || CatalogMarks.BRANCH_ORDER.compare(
+                member.getCatalog().getLatestBranch(), deleted.getRetainedDeletion().getOrigin())
+            > 0;
+  }
+
   /** Returns a member's catalog without the indices that are {@link #isOtherCopy other copies}. */
   static ClusterState omitOtherCopies(ClusterState reported, ClusterState leader) {
     MetadataDelta.Builder delta = MetadataDelta.newBuilder().setVersion(reported.version());
@@ -187,6 +227,12 @@ public final class RetainedDeletions {
       return index.hasFollow();
     }
     RetainedDeletion deletion = index.getRetainedDeletion();
+    // A member may have led, and written in the index, between the deletion and this epoch.
+    if (deletion.getOrigin().getEpoch() < cluster.getEpoch()
+        && cluster.getFailover().getUnadoptedClustersList().stream()
+            .anyMatch(member -> !MemberReports.isExcluded(cluster, member))) {
+      return true;
+    }
     long holderCount =
         Members.listGrantors(cluster).stream()
             .filter(member -> transaction.isMirroredBy(member, deletion.getOrigin()))

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.Unfollow;
 import dev.convoy.protocol.controller.ControllerFixture;
@@ -25,6 +26,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader keeps the copies of a deleted index until no successor can need their tail. */
@@ -71,12 +73,7 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
 
   @Test
   void successorThatVoidsTheDeletionRecoversTheTail() {
-    Command.Builder mapping = Command.newBuilder();
-    mapping
-        .getPutMappingBuilder()
-        .addIndexUuids(uuid)
-        .setMappingJson("{\"properties\":{\"added\":{\"type\":\"long\"}}}");
-    home.execute(mapping);
+    addFieldOnHome();
     home.deleteIndex("orders");
 
     promoteEastAndMerge();
@@ -87,6 +84,56 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     exchangeCatalogs(east, home);
     assertThat(home.getIndex("orders").getUuid()).isEqualTo(uuid);
     assertThat(home.getIndex("orders").hasPendingDeletion()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void authorThatLeadsAgainKeepsItsCopiesUntilTheDeletionIsChecked(
+      boolean hasFollowed, boolean isWritten) {
+    ShardPlacement original = home.getShard("orders");
+    addFieldOnHome();
+    home.deleteIndex("orders");
+    east.promote(2);
+    if (hasFollowed) {
+      home.enterEpochOf(east);
+    }
+    home.promote(3);
+    home.advance(Duration.ofSeconds(1));
+    assertRetained();
+
+    exchangeCatalogs(home, east);
+
+    assertThat(home.getIndex("orders").hasPendingDeletion()).isTrue();
+    assertThat(home.getIndex("orders").getMappingJson()).contains("added");
+    assertThat(home.getShard("orders").getCreatedVersion()).isEqualTo(original.getCreatedVersion());
+    assertThat(home.getShard("orders").getImportedEpoch()).isEqualTo(original.getImportedEpoch());
+
+    long round = MemberReports.getRound(home.getState().cluster(), "east");
+    home.report(
+        home.getShard("orders"),
+        ShardReport.newBuilder().setTailRecovered("east").setReportRound(round));
+    home.report(
+        home.getShard("orders"), ShardReport.newBuilder().setWrittenAfterDeletion(isWritten));
+    home.update(PendingDeletions::deleteChecked);
+
+    assertThat(home.getState().indices().containsKey(uuid)).isEqualTo(isWritten);
+  }
+
+  @Test
+  void authorThatLeadsAgainRevivesAGenerationInItsStream() {
+    home.putStreamTemplate("{}");
+    home.create(STREAM);
+    east.mirror(home);
+    String generation = home.listBackingIndices(STREAM).getFirst();
+    long createdVersion = home.getShard(generation).getCreatedVersion();
+    home.execute(Command.newBuilder().setDeleteStream(STREAM));
+    east.promote(2);
+    home.promote(3);
+
+    exchangeCatalogs(home, east);
+
+    assertThat(home.listBackingIndices(STREAM)).startsWith(generation);
+    assertThat(home.getShard(generation).getCreatedVersion()).isEqualTo(createdVersion);
   }
 
   @Test
@@ -285,6 +332,15 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     IndexInfo successor = home.getIndex("orders");
     assertThat(home.getState().indices()).containsOnlyKeys(successor.getUuid());
     assertThat(PendingDeletions.findTombstone(home.getState(), successor)).isEmpty();
+  }
+
+  private void addFieldOnHome() {
+    Command.Builder mapping = Command.newBuilder();
+    mapping
+        .getPutMappingBuilder()
+        .addIndexUuids(uuid)
+        .setMappingJson("{\"properties\":{\"added\":{\"type\":\"long\"}}}");
+    home.execute(mapping);
   }
 
   private void recoverTailOfHome() {
