@@ -12,7 +12,8 @@ Status: fixed
 - **Cost.** A real restore needs one more request. Until then the bucket grows, compactions do not finish and `_erasure` is pending. Uploads and repairs continue. Health turns yellow only ten minutes after
   the first refused deletion, so that a drill can be checked for green health without taking the prefix.
 - **What remains.** A volume snapshot of the original's last state, started while the original is down, leaves the same disks and the same store as a restart. No rule can refuse one and allow the other.
-  `mark_restored`, which the runbook sends, covers it.
+  `mark_restored`, which the runbook sends, covers it. The original then finds the drill's boot in the store, counts as restored itself, and deletes nothing until it is
+  named the owner. The script met this once under load, and failed because it did not follow that step. Removing the stored position reproduces it (one run).
 - **Test.** `OwnedStoreTest`, and `system-tests/cases/operator/bucket_9_drill_during_outage_deletes_objects.py`.
 
 | Rejected | Reason |

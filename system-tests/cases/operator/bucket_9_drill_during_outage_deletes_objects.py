@@ -10,6 +10,7 @@ Actual: the drill takes the prefix after 10 s, and deletes them.
 from _operations import IS_CONTROL, get_bucket_directory, get_store_config, list_files, run_case, store_events
 
 from common import call_api, is_writable, restore_snapshot, send_request, wait_until
+from restores import take_over_store
 
 
 def run_steps(deployment) -> tuple[bool, str]:
@@ -21,6 +22,7 @@ def run_steps(deployment) -> tuple[bool, str]:
         return {path for path in list_files(bucket) if path.count("/") == 2}
 
     store_events(port, "orders", range(10))
+    original_uuid = call_api(port, "GET", "/")["cluster_uuid"]
     if not IS_CONTROL:
         cluster.run_command("pause", "home-0")
         restore_snapshot(cluster.list_nodes()[0]["data_dir"], drill.data_directory)
@@ -45,7 +47,14 @@ def run_steps(deployment) -> tuple[bool, str]:
     cluster.run_command("start", "home-0")
     wait_until(lambda: is_writable(port) and send_request(port, "DELETE", "/orders?purge=true")[0] == 200, 60,
                "the original deletes the index")
-    wait_until(lambda: not objects & list_objects(), 90)
+
+    def are_objects_deleted() -> bool:
+        # A drill that boots before the store has a later position passes for a restart. The original then counts as restored.
+        if call_api(port, "GET", "/")["cluster_uuid"] != original_uuid:
+            take_over_store(port)
+        return not objects & list_objects()
+
+    wait_until(are_objects_deleted, 90)
     remaining_count = len(objects & list_objects())
     return remaining_count > 0, f"the drill has deleted nothing, and {remaining_count} objects remain after the original's deletion"
 
