@@ -204,7 +204,6 @@ public final class Node implements Closeable {
     admin.registerSnapshotRoutes(router, snapshots.getClients());
     var lifecycle =
         addComponent(new LifecycleModule(config, transport, metadata, monitor, executors));
-    lifecycle.registerRoutes(router);
     new ControllerEndpoints(metadata, metadata.getControllerAdministration())
         .registerRoutes(router);
     monitor.addHealthCheck("controllers", metadata.getControllerAdministration()::findLocalProblem);

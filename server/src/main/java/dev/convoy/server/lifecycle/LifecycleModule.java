@@ -4,7 +4,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.lifecycle.LifecyclePolicies;
 import dev.convoy.server.config.NodeConfig;
-import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -49,10 +48,6 @@ public final class LifecycleModule implements Closeable {
   /** Returns the median of the controllers' wall clocks, or this node's until one has answered. */
   public long getClusterMillis() {
     return clocks.getClusterMillis();
-  }
-
-  public void registerRoutes(Router router) {
-    new ExplainEndpoint(metadata).registerRoutes(router);
   }
 
   @Override

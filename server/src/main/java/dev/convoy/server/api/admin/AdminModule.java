@@ -104,6 +104,7 @@ public final class AdminModule {
     new HealthEndpoint(health).registerRoutes(router);
     new IndexEndpoints(metadata, health).registerRoutes(router);
     new StreamEndpoints(metadata, copies, health).registerRoutes(router);
+    new ExplainEndpoint(metadata).registerRoutes(router);
     new CopyEndpoints(metadata, copies).registerRoutes(router);
     new FollowEndpoints(metadata, copies).registerRoutes(router);
     new CatEndpoints(metadata, copies, health, nodeStatistics).registerRoutes(router);

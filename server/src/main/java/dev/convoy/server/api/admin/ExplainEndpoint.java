@@ -1,4 +1,4 @@
-package dev.convoy.server.lifecycle;
+package dev.convoy.server.api.admin;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Json;
@@ -12,6 +12,7 @@ import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.lifecycle.RunningTimeEstimator;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
 import java.util.concurrent.TimeUnit;
