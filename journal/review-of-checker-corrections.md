@@ -1,7 +1,7 @@
 # Review of the checks that changed after 43a9ebe2
 
 A model reviewer that wrote none of these changes compared each with the brief and the manual. The verdicts come from reading, unless a seed or a run is named.
-The reviewer narrowed six exemptions, and no second reviewer has read those edits. No fault test of `system-tests/src` has a new limit, timing, workload or seed.
+The reviewer narrowed six exemptions, and no second reviewer has read those edits. It covers the changes up to 1239101d. No fault test of `system-tests/src` has a new limit, timing, workload or seed.
 
 ## Simulator: too wide, and narrowed
 
@@ -18,7 +18,7 @@ With the narrower checkers on 8b8b7897, the first 500 default seeds passed, as d
 to meet the rare cases. No mutant was run, and no seed is known that only the narrower forms catch.
 
 A first narrowing of `mayUpdateUnseenVersion` required the put and the delete to be in different copies, and seed 90001843 failed. There two leaders wrote the shared copy,
-and a third cluster had unfollowed it. The manual's "in either copy" covers that. The visible document then has the value of an update that the delete had seen, which the manual does not spell out.
+and a third cluster had unfollowed it. The manual's "in either copy" covers that. The visible document then has the value of an update that the delete had seen. catalog.md now says so.
 
 ## Simulator: confirmed
 
@@ -30,6 +30,9 @@ and a third cluster had unfollowed it. The manual's "in either copy" covers that
 | `PolicyAssignments.forgetRequests` | A restored cluster has not seen the later requests. `checkNoDeletionStarts` checks the same steps without this exemption, unless a user's command shares the step |
 | `RetentionChecker`, holds | Stricter. `checkGenerations` compares with the policy behind an inherited hold, which no template asked for |
 | `LocalDataChecker.hasUndeletedCopy` | A voided deletion has deleted nothing. It uses the rule that `checkVisible` already had |
+| `LocalDataChecker.mayBeSpared` (identity-8) | It keeps the conditions of `mayUpdateUnseenVersion`. The value of an update that its cluster replaced and deleted can return. The sentence of catalog.md that allows this came with the exemption |
+| `LocalDataChecker.listDeletedCopies` | A follower's deletion has no effect on a copy that its earlier promotion has shared |
+| `--local` deletes unfollowed indices after a refused promotion | It now avoids the joins of unfollowed copies. `--reunions` keeps them, with the same 150 seeds and the mutants, so a sweep needs both modes |
 | Purges removed from `DocumentChecker` and `Exemptions` | Stricter |
 | `LocalDataWorkload.enterGroup` | It follows the new 400. No seed now forms a group with an unfollowed index, although a group of 43a9ebe2 may hold one |
 | `ConvergenceChecker` skips the indices of `UndeleteWorkload` | They exist only in the new mode, which has its own checker |
@@ -47,6 +50,9 @@ and a third cluster had unfollowed it. The manual's "in either copy" covers that
 | twins-2, overlap-1 | They require the refusal and still check the documents. They no longer run a group's adoption of an unfollowed copy |
 | barrier-1 | **Weaker.** A loss that an earlier release accepted is no longer tested, and is an upgrade step. On 43a9ebe2 the script cannot pass for another reason: it needs level 4 |
 | residual-36 | **The expectation changed** from a join to a health problem, and a join once the index is deleted. No data is lost, but the wait remains |
+| bucket-9 | **Weaker in its second half,** after a failure under load. Any new `cluster_uuid` of the original leads to the runbook's step, so a needless one passes. The check that the drill deletes nothing is unchanged |
+| Scripts that promote with an unfollowed index | They require the 400, set `force` and keep their checks |
+| `MappingTest`, `FollowedCatalogTest` | A new feature accepts the former input, and each has another refusal in its place |
 | plain-2 deleted | Its promise was withdrawn, and mappings.md says so |
 | record-4 | The second region returns after at most 20 s. The script still fails on 43a9ebe2 |
 | successor-2 | Stricter, and it still fails on 43a9ebe2 |
