@@ -48,6 +48,11 @@ public record Conflict(
     return HexFormat.of().formatHex(Sha256.computeHash(bytes), 0, KEY_BYTES);
   }
 
+  Conflict withIndexUuid(long indexUuid) {
+    return new Conflict(
+        new ShardId(indexUuid, shardId.shard()), documentId, version, key, source, reason);
+  }
+
   Conflict withKey(String newKey) {
     return new Conflict(shardId, documentId, version, newKey, source, reason);
   }

@@ -8,17 +8,20 @@ import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.snapshot.Restore;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +48,17 @@ public final class ConflictErasure {
 
   public void findErasedEntries(MergeHost.Callback<List<Conflict>> next) throws IOException {
     ClusterState state = host.getState();
+    Map<Long, List<Long>> currentUuids = new HashMap<>();
+    Function<Conflict, Stream<Conflict>> resolveEntry =
+        entry ->
+            currentUuids
+                .computeIfAbsent(entry.shardId().indexUuid(), uuid -> listCurrentUuids(state, uuid))
+                .stream()
+                .map(entry::withIndexUuid);
+    List<Conflict> resolvedEntries = entries.stream().flatMap(resolveEntry).toList();
     Map<Long, List<IndexInfo>> indicesByUuid = new HashMap<>();
     Map<ShardId, RecordRequest.Builder> requests = new TreeMap<>();
-    for (Conflict entry : entries) {
+    for (Conflict entry : resolvedEntries) {
       List<IndexInfo> related =
           indicesByUuid.computeIfAbsent(
               entry.shardId().indexUuid(), uuid -> listRelatedIndices(state, uuid));
@@ -60,8 +71,8 @@ public final class ConflictErasure {
         responses -> {
           Map<String, List<EventCopy>> copiesById = EventCopy.groupById(state, responses);
           Map<Conflict, EventVersion> removed = new HashMap<>();
-          List<Conflict> erased = new ArrayList<>();
-          for (Conflict entry : entries) {
+          Set<Conflict> erased = new HashSet<>();
+          for (Conflict entry : resolvedEntries) {
             List<EventCopy> copies = copiesById.getOrDefault(entry.documentId(), List.of());
             EventCopy displaced = findDisplacedCopy(state, entry, copies);
             if (displaced != null && displaced.isRemovedDuplicate()) {
@@ -69,21 +80,50 @@ public final class ConflictErasure {
             }
             List<IndexInfo> related =
                 requireNonNull(indicesByUuid.get(entry.shardId().indexUuid()));
-            // An index that this leader lacks may yet be adopted.
+            // An index that this leader lacks may yet be adopted, or published by its restore.
             if (displaced == null
                 ? !Completeness.mayLackWrites(state.cluster())
+                    && !isBeingRestored(state, entry.shardId().indexUuid())
                 : isErased(state, entry.version(), displaced, related, copies)) {
               erased.add(entry);
             }
           }
           if (removed.equals(removedEvents)) {
-            next.accept(erased);
+            next.accept(
+                entries.stream()
+                    .filter(entry -> resolveEntry.apply(entry).allMatch(erased::contains))
+                    .toList());
           } else {
             // The lookups missed generations that may hold the surviving copies.
             removedEvents = removed;
             findErasedEntries(next);
           }
         });
+  }
+
+  /**
+   * Returns {@code uuid} if that index exists or has no restored copy. Otherwise returns the UUIDs
+   * of the copies, unpublished ones included. An entry is erased once it is erased in all of them.
+   */
+  private static List<Long> listCurrentUuids(ClusterState state, long uuid) {
+    if (state.indices().containsKey(uuid)) {
+      return List.of(uuid);
+    }
+    List<Long> restoredUuids =
+        Stream.concat(
+                state.indices().values().stream(),
+                state.detachedIndices().values().stream()
+                    .filter(DetachedIndex::hasRestore)
+                    .map(DetachedIndex::getIndex))
+            .filter(index -> index.getFormerUuidsList().contains(uuid))
+            .map(IndexInfo::getUuid)
+            .toList();
+    return restoredUuids.isEmpty() ? List.of(uuid) : restoredUuids;
+  }
+
+  private static boolean isBeingRestored(ClusterState state, long uuid) {
+    return Restore.isRunning(
+        state.detachedIndices().getOrDefault(uuid, DetachedIndex.getDefaultInstance()));
   }
 
   /** Answers from the previous poll for a shard whose log and ids are the same. */

@@ -420,6 +420,52 @@ class DuplicateRemovalTest implements MergeHost {
   }
 
   @Test
+  void entryOfAnAbsentIndexIsErasedOnceEveryRestoredCopyHasDeletedItsDocument() throws IOException {
+    var original = new Generation(FIRST, FIRST, MILLIS);
+    var firstCopy = new Generation(FIRST, FIRST, MILLIS);
+    var secondCopy = new Generation(FIRST, FIRST, MILLIS);
+    firstCopy.index.clearStream().addFormerUuids(original.index.getUuid());
+    secondCopy.index.clearStream().addFormerUuids(99).addFormerUuids(original.index.getUuid());
+    ConflictErasure erasure = original.createErasure();
+    snapshot.removeIndices(0).removeShards(0).clearStreams();
+    assertThat(findErasedEntries(erasure)).isEmpty();
+
+    firstCopy.deleteEvents(CURRENT);
+    assertThat(findErasedEntries(erasure)).isEmpty();
+
+    secondCopy.deleteEvents(CURRENT);
+    assertThat(findErasedEntries(erasure))
+        .extracting(Conflict::shardId)
+        .containsExactly(original.shardId);
+  }
+
+  @Test
+  void entryOfAnAbsentIndexIsErasedWithItsRestoredCopy() throws IOException {
+    var original = new Generation(FIRST, FIRST, MILLIS);
+    new Generation(FIRST, FIRST, MILLIS).index.addFormerUuids(original.index.getUuid());
+    ConflictErasure erasure = original.createErasure();
+    snapshot.removeIndices(0).removeShards(0).clearStreams();
+    assertThat(findErasedEntries(erasure)).isEmpty();
+
+    snapshot.clearIndices().clearShards();
+    assertThat(findErasedEntries(erasure)).hasSize(1);
+  }
+
+  @Test
+  void entryOfAnAbsentIndexStaysUntilItsRestoreFails() throws IOException {
+    var original = new Generation(FIRST, FIRST, MILLIS);
+    ConflictErasure erasure = original.createErasure();
+    var target = snapshot.addDetachedIndicesBuilder();
+    target.getIndexBuilder().setUuid(99).addFormerUuids(original.index.getUuid());
+    target.getRestoreBuilder().setId(1);
+    snapshot.clearIndices().clearShards().clearStreams();
+    assertThat(findErasedEntries(erasure)).isEmpty();
+
+    target.getRestoreBuilder().setFailure("cancelled");
+    assertThat(findErasedEntries(erasure)).hasSize(1);
+  }
+
+  @Test
   void deleteInAnUnfollowedCopyErasesNoEntry() throws IOException {
     var generation = new Generation(FIRST, FIRST, MILLIS);
     generation.index.getSeparateUntilBuilder().setEpoch(CURRENT.epoch());

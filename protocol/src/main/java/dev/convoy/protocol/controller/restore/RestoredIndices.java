@@ -95,6 +95,7 @@ public final class RestoredIndices {
                 transaction, LocalSettings.getCatalogSettings(source), source.getShardCount())
             .setUuid(source.getUuid())
             .setSourceUuid(source.getSourceUuid())
+            .addAllFormerUuids(source.getFormerUuidsList())
             .setName(IndexRenames.selectFreeName(transaction.getState(), source.getName(), source))
             .setStream(source.getStream())
             .setShardCount(source.getShardCount())

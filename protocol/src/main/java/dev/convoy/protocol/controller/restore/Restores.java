@@ -177,7 +177,8 @@ public final class Restores {
         target
             .getIndexBuilder()
             .setUuid(transaction.generateIndexUuid(uuid -> uuid))
-            .setSourceUuid(ClusterState.getSourceUuid(index));
+            .setSourceUuid(ClusterState.getSourceUuid(index))
+            .addFormerUuids(index.getUuid());
     if (source.hasStream()) {
       target.getStreamBuilder().setName(request.getTarget());
       renamed

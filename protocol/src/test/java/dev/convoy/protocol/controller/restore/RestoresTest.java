@@ -131,6 +131,28 @@ class RestoresTest extends TwoClusterTestCase {
   }
 
   @Test
+  void restoredIndexListsItsUuidBeforeEachRestore() {
+    east.follow(home, "*");
+    home.create("orders");
+    long originalUuid = home.getIndex("orders").getUuid();
+    home.deleteIndex("orders");
+    storeFinalCommits(home);
+    startRestore(home, "orders", "first");
+    finishRestores(home);
+    long firstUuid = home.getIndex("first").getUuid();
+    home.deleteIndex("first");
+    storeFinalCommits(home);
+    startRestore(home, "first", "second");
+    finishRestores(home);
+    east.mirror(home);
+
+    for (ControllerFixture cluster : List.of(home, east)) {
+      assertThat(cluster.getIndex("second").getFormerUuidsList())
+          .containsExactly(originalUuid, firstUuid);
+    }
+  }
+
+  @Test
   void retentionLeavesASnapshotAndStartsAgainAfterARestore() {
     putPolicy(home, "short", 2);
     createIndex(home, "orders", IndexSettings.LIFECYCLE_NAME, "short");
