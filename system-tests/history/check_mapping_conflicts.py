@@ -37,6 +37,14 @@ FIELDS: dict[str, tuple[dict[str, Any], list[Any]]] = {
     "strict": ({"dynamic": "strict", "properties": {"s": {"type": "keyword"}}}, [{"s": "x"}]),
     "disabled": ({"type": "object", "enabled": False}, [{"any": [1, {"x": 2}]}, 5, [[{"a": 1}], "x"], {"lat": [1], "lon": {"a": 1}}]),
 }
+if OLD_LAUNCHER == NEW_LAUNCHER:
+    FIELDS |= {
+        "scaled": ({"type": "scaled_float", "scaling_factor": 100}, [1.25]),
+        "half": ({"type": "half_float"}, [0.5]),
+        "binary": ({"type": "binary"}, ["QUJD"]),
+        "flattened": ({"type": "flattened"}, [{"k": "x", "a": {"b": 1}}, {"c": 1, "c.d": 2}, {"": 1, "a..b": 2}]),
+        "nested": ({"type": "nested"}, [[{"k": 1}, {"k": 2}]]),
+    }
 PAIRS = {f"f_{former}_{later}": (former, later) for former, later in itertools.permutations(FIELDS, 2)}
 TARGETS = ("orders", "ev-1")
 TIMEOUT_SECONDS = 120
