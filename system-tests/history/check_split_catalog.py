@@ -165,6 +165,17 @@ def run_rounds(cluster: Cluster, arguments: argparse.Namespace, executor: concur
             for command in ("kill", "start"):
                 cluster.run_command(command, region)
 
+    def promote_region(region: str) -> None:
+        wait_until(lambda: send_request(ports[region], "POST", "/_failover/promote", timeout=45)[0] == 200, TIMEOUT_SECONDS, "a promotion")
+
+    def promote_before_report(region: str, successor: str) -> None:
+        """Lets `region` learn the epoch of `successor` from the third region."""
+        for command in (("pause", successor), ("heal",), ("partition", region, successor)):
+            cluster.run_command(*command)
+        wait_until(lambda: call_api(ports[region], "GET", "/_failover")["leader"] == successor, TIMEOUT_SECONDS, f"{region} enters the epoch")
+        promote_region(region)
+        cluster.run_command("resume", successor)
+
     def check_merges() -> int:
         wait_until(lambda: is_reconciled(ports[leader]), TIMEOUT_SECONDS, f"{leader} has merged every tail")
         log_message("indeterminate names:", sum(history.is_indeterminate for history in histories))
@@ -179,13 +190,15 @@ def run_rounds(cluster: Cluster, arguments: argparse.Namespace, executor: concur
         successor, *bystanders = generator.sample([region for region in ports if region != leader], len(ports) - 1)
         cluster.run_command("partition", leader, successor)
         for region in bystanders:
-            cluster.run_command("partition", region, generator.choice([leader, successor]))
+            cluster.run_command("partition", region, leader if arguments.promote_again else generator.choice([leader, successor]))
         run_phase(leader, "former")
         restart_at_random(leader)
-        wait_until(lambda port=ports[successor]: send_request(port, "POST", "/_failover/promote", timeout=45)[0] == 200,
-                   TIMEOUT_SECONDS, "a promotion")
-        leader = successor
-        run_phase(leader, "later")
+        promote_region(successor)
+        run_phase(successor, "later")
+        if arguments.promote_again:
+            promote_before_report(leader, successor)
+        else:
+            leader = successor
         cluster.run_command("heal")
         restart_at_random(generator.choice(list(ports)))
         violation_count += check_merges()
@@ -199,6 +212,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--names", type=int, default=80)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--promote-again", action="store_true", help="with three regions, the former leader leads the merge")
     return parser.parse_args()
 
 
