@@ -64,3 +64,19 @@ Three alternating runs each of the same command with `--streams 16`, on an other
 
 The median CPU time per event rose by 16%, and per search by 43%. The host disturbed 034bf420 more, and its quietest run suggests up to 29% per event. The likely cause is
 that searches now verify every byte that they read ([journal-10](bugs/journal-10-search-reads-damaged-page.md)); no profile was taken. The cost of writes lies within the noise.
+
+## The fixes after 43a9ebe2
+
+`bin/convoy bench --streams 400 --rate 150000`, alternating, on a 32-core AMD EPYC virtual machine that ran nothing else. Measured. 4a1cf0ff has the
+rules for index identity, holds and copied disks, and undelete. Each finished run checked 1,250,000 searches, and had no failed request or wrong answer.
+
+| | 43a9ebe2 | 4a1cf0ff |
+|---|---|---|
+| CPU per event, us | 148.2, 146.4, failed while sealing | 143.1, 139.5, 141.9 |
+| With flushes and sealing, us | 250.4, 248.3 | 249.8, 233.9, 236.2 |
+| Cross-zone bytes per event | 204.7, 205.1 | 207.6, 206.6, 205.5 |
+| p99 acknowledgement, ms | 83.5, 113.7 | 85.6, 69.4, 73.2 |
+| p99 search, ms | 42.5, 49.0 | 41.0, 30.9, 29.2 |
+| p99 until searchable, ms | 752, 523 | 493, 347, 401 |
+
+The fixes cost no measurable CPU time. No gain is claimed: the ranges of the total overlap, and the two best runs also waited least for their host.

@@ -63,7 +63,7 @@ class JUnitLauncher:
         if module.name == "simulation":
             # Each mutant reloads every class and ends before the optimizing compiler pays off.
             return [*([] if job_name.endswith("SimulationTest") else [C1_OPTION]), "-XX:ReservedCodeCacheSize=512m",
-                    "-XX:+UseParallelGC", f"-XX:ActiveProcessorCount={min(4, max(1, int(count_cores())))}"]
+                    "-XX:+UseParallelGC", "-XX:MaxNewSize=1g", f"-XX:ActiveProcessorCount={min(4, max(1, int(count_cores())))}"]
         return ["-XX:ParallelGCThreads=2", "-XX:CICompilerCount=2"]
 
     def discover_tests(self, module: pathlib.Path) -> list[TestMethod]:
