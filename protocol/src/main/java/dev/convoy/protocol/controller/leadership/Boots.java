@@ -74,7 +74,29 @@ public final class Boots {
   public static void markCopied(Transaction transaction) {
     markRestored(transaction);
     transaction.updateCluster(
-        cluster -> cluster.getBootBuilder().setLastCopiedSessionId(cluster.getLastSessionId()));
+        cluster ->
+            cluster
+                .getBootBuilder()
+                .setLastCopiedSessionId(cluster.getLastSessionId())
+                .clearSurvivingSessionIds());
+  }
+
+  /**
+   * Returns whether session {@code sessionId} ended before the latest {@link #markCopied}, whose
+   * restore therefore accounts for all its writes.
+   */
+  public static boolean isCoveredByRestore(ClusterInfo cluster, long sessionId) {
+    BootInfo boot = cluster.getBoot();
+    return sessionId <= boot.getLastCopiedSessionId()
+        && !boot.getSurvivingSessionIdsList().contains(sessionId);
+  }
+
+  /** Records that {@code sessionId} still runs, and so can acknowledge writes after the restore. */
+  public static void recordSurvivingSession(Transaction transaction, long sessionId) {
+    if (isCoveredByRestore(transaction.getCluster(), sessionId)) {
+      transaction.updateCluster(
+          cluster -> cluster.getBootBuilder().addSurvivingSessionIds(sessionId));
+    }
   }
 
   /** Takes a boot that a member, the object store or an operator knows as evidence of a restore. */

@@ -55,6 +55,16 @@ public final class FailureDetector {
     return contact != null && !contact.refused();
   }
 
+  /**
+   * Unlike {@link #isAlive}, requires a recent heartbeat of exactly the session of {@code node}.
+   */
+  public synchronized boolean hasRecentHeartbeat(NodeInfo node, long nowNanos) {
+    Contact contact = contacts.get(node.getName());
+    return contact != null
+        && contact.sessionId() == node.getSessionId()
+        && nowNanos - contact.heardAtNanos() < SILENCE_TIMEOUT_NANOS;
+  }
+
   public synchronized boolean isAlive(NodeInfo node, long nowNanos) {
     tick(nowNanos);
     Contact contact = contacts.get(node.getName());

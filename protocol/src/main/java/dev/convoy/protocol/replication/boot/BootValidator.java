@@ -224,7 +224,7 @@ public final class BootValidator {
   private boolean mayBeCopyOfRunningNode() {
     return disk.isFileCopy()
         && disk.bootRecord().reliableLogEnds().isEmpty()
-        && disk.bootRecord().sessionId() > state.cluster().getBoot().getLastCopiedSessionId();
+        && !Boots.isCoveredByRestore(state.cluster(), disk.bootRecord().sessionId());
   }
 
   private long getConfirmedSessionId() {

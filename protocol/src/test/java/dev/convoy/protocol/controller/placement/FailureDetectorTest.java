@@ -45,6 +45,16 @@ class FailureDetectorTest {
     assertThat(detector.isAlive(NODE, nowNanos + 2)).isFalse();
   }
 
+  @Test
+  void recentHeartbeatExcludesTheStartupGraceAndOtherSessions() {
+    assertThat(new FailureDetector(0).hasRecentHeartbeat(NODE, 0)).isFalse();
+    assertThat(detector.hasRecentHeartbeat(NODE, nowNanos)).isTrue();
+    assertThat(detector.hasRecentHeartbeat(NODE.toBuilder().setSessionId(1).build(), nowNanos))
+        .isFalse();
+    runFor(2_100);
+    assertThat(detector.hasRecentHeartbeat(NODE, nowNanos)).isFalse();
+  }
+
   private void runFor(int millis) {
     for (int elapsed = 0; elapsed < millis; elapsed += 100) {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(100);

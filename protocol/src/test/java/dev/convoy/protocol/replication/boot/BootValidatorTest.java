@@ -51,14 +51,21 @@ class BootValidatorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true, false, 0, true",
-    "false, false, 0, false",
-    "true, true, 0, false",
-    "true, false, 1, true",
-    "true, false, 2, false"
+    "true, false, 0, 0, true",
+    "false, false, 0, 0, false",
+    "true, true, 0, 0, false",
+    "true, false, 1, 0, true",
+    "true, false, 2, 0, false",
+    "true, false, 2, 1, false",
+    "true, false, 2, 2, true",
+    "true, true, 2, 2, false"
   })
   void fileCopyHasAnUnknownLossUnlessItsNodeHadStoppedOrTheClusterWasCopiedWithIt(
-      boolean isFileCopy, boolean hadStopped, long lastCopiedSessionId, boolean hasUnknownLoss) {
+      boolean isFileCopy,
+      boolean hadStopped,
+      long lastCopiedSessionId,
+      long survivingSessionId,
+      boolean hasUnknownLoss) {
     var shardId = new ShardId(1, 0);
     ClusterState state =
         ClusterState.EMPTY.apply(
@@ -66,7 +73,10 @@ class BootValidatorTest {
                 .setVersion(1)
                 .setCluster(
                     ClusterInfo.newBuilder()
-                        .setBoot(BootInfo.newBuilder().setLastCopiedSessionId(lastCopiedSessionId)))
+                        .setBoot(
+                            BootInfo.newBuilder()
+                                .setLastCopiedSessionId(lastCopiedSessionId)
+                                .addSurvivingSessionIds(survivingSessionId)))
                 .addNodes(NodeInfo.newBuilder().setName("node").setSessionId(3))
                 .addIndices(IndexInfo.newBuilder().setUuid(1).setShardCount(1))
                 .addShards(

@@ -11,6 +11,7 @@ import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.failover.CatalogLeases;
 import dev.convoy.protocol.failover.DeletionBarrier;
@@ -257,6 +258,12 @@ public final class LeaderSession implements Closeable {
       if (alive != node.getAlive()) {
         LOGGER.info("node [{}] is {}", node.getName(), alive ? "alive again" : "unreachable");
         controller.setNodeAlive(node.getName(), alive, System.currentTimeMillis());
+      }
+      if (Boots.isCoveredByRestore(controller.getState().cluster(), node.getSessionId())
+          && context.detector().hasRecentHeartbeat(node, nowNanos)) {
+        controller.update(
+            System.currentTimeMillis(),
+            transaction -> Boots.recordSurvivingSession(transaction, node.getSessionId()));
       }
     }
     deletionBarrier.tick(
