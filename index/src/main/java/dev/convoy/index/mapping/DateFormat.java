@@ -89,7 +89,15 @@ public final class DateFormat {
    * @param roundUp whether missing time-of-day fields take their maximum instead of zero
    */
   public long parseMillis(String text, ZoneId zone, boolean roundUp) {
-    return tryParseMillis(text, zone, roundUp).orElseThrow(() -> createParseError(text));
+    OptionalLong millis = tryParseMillis(text, zone, roundUp);
+    if (millis.isEmpty()
+        && hasZoneName()
+        && tryAlternatives(alternatives, text, zone, roundUp, ZoneNameRule.REGION).isPresent()) {
+      throw new ZoneNameMismatchException(
+          createParseError(text).getReason()
+              + ": the zone name is not that of its region at that time; send an offset instead");
+    }
+    return millis.orElseThrow(() -> createParseError(text));
   }
 
   /** Like {@link #parseMillis(String)}, but uses a zone name only to select a region. */

@@ -22,6 +22,7 @@ final class UnsearchableFieldTest {
       """
       {'properties':{'hold':{'type':'keyword','index':false},'peer':{'type':'ip','index':false},
       'hidden':{'type':'keyword','index':false,'doc_values':false},'code':{'type':'long'},
+      'sent':{'type':'date','format':'yyyy-MM-dd HH:mm z'},
       'due':{'type':'date'},'raw':{'enabled':false},'tag':{'type':'keyword'},
       'user':{'properties':{'name':{'type':'keyword','fields':{'text':{'type':'text','index':false}}}}},
       'request':{'properties':{'id':{'type':'keyword'},'body':{'enabled':false}}},
@@ -130,6 +131,21 @@ final class UnsearchableFieldTest {
     assertThatThrownBy(
             () -> searchIds("{'query_string':{'lenient':true,'query':'NOT " + pattern + "'}}"))
         .hasMessageContaining("pattern length");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query_string':{'query':'NOT sent:\\'%s\\''}}",
+        "{'query_string':{'query':'NOT sent:[\\'%s\\' TO *]','lenient':true}}",
+        "{'multi_match':{'query':'%s'}}",
+        "{'match':{'sent':{'query':'%s','lenient':true}}}"
+      })
+  void leniencyDoesNotHideAZoneNameMismatch(String queryTemplate) throws IOException {
+    assertThatThrownBy(() -> searchIds(queryTemplate.formatted("2024-07-15 10:00 EST")))
+        .hasMessageContaining("send an offset");
+    assertThat(searchIds(queryTemplate.formatted("not a date")))
+        .isEqualTo(searchIds(queryTemplate.formatted("2024-07-15 10:00 EDT")));
   }
 
   private List<String> searchIds(String query) throws IOException {

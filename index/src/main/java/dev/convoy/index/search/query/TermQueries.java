@@ -9,6 +9,7 @@ import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.mapping.ObjectField;
 import dev.convoy.index.mapping.Rounding;
+import dev.convoy.index.mapping.ZoneNameMismatchException;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
@@ -385,6 +386,8 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
     try {
       var bound = new Bound(roundValue(field, text), true);
       return createNumericRange(field, bound, bound);
+    } catch (ZoneNameMismatchException mismatch) {
+      throw mismatch;
     } catch (ConvoyException invalid) {
       reportInvalidTerm(field.name(), text, invalid, lenient);
       return MatchNoDocsQuery.INSTANCE;

@@ -4,6 +4,7 @@ import dev.convoy.index.mapping.Analyzers;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.mapping.ZoneNameMismatchException;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
@@ -68,6 +69,7 @@ record TextQueries(TermQueries terms) {
       } catch (ConvoyException invalidValue) {
         if (lenient
             && !(invalidValue instanceof NotIndexedException)
+            && !(invalidValue instanceof ZoneNameMismatchException)
             && !invalidValue.hasCode(ErrorCode.TOO_MANY_CLAUSES)) {
           return MatchNoDocsQuery.INSTANCE;
         }
