@@ -8,6 +8,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
+import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,7 +38,8 @@ final class DocumentParser {
       throw Mapping.createParsingError("failed to parse: the source is not valid UTF-8");
     }
     var document = new ParsedDocument(buffer, offset, offset + length, mapping);
-    if (matcher == null || !matcher.matchInto(document)) {
+    boolean maySkipImmenseTerm = skipsViolations && length > IndexWriter.MAX_TERM_LENGTH;
+    if (matcher == null || maySkipImmenseTerm || !matcher.matchInto(document)) {
       document =
           parseStructure(buffer, offset, offset + length, mapping, index, level, skipsViolations);
     }
@@ -87,7 +89,7 @@ final class DocumentParser {
   }
 
   /** Counts a term's length and separator, and for other values their shortest spelling. */
-  private static final class IndexedByteCounter implements FieldVisitor {
+  static final class IndexedByteCounter implements FieldVisitor {
     private static final int NUMBER_BYTES = 2;
 
     private final long maxBytes;

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -235,13 +236,22 @@ final class StructureParser {
         inferFromValue(path);
       }
     } else if (token != JsonToken.VALUE_NULL) {
-      addDynamicField(
-          path,
-          mapping
-              .getDynamicRules()
-              .extendDefinition(path, dynamicFields.get(path), token, parser.getString()));
+      addDynamicField(path, extendDefinition(path, token));
     }
     parser.skipChildren();
+  }
+
+  /** If violations are skipped, the earlier values decide, and the next pass reports the rest. */
+  private JsonNode extendDefinition(String path, JsonToken token) {
+    JsonNode current = dynamicFields.get(path);
+    try {
+      return mapping.getDynamicRules().extendDefinition(path, current, token, parser.getString());
+    } catch (ConvoyException typeConflict) {
+      if (!skipsViolations || current == null) {
+        throw typeConflict;
+      }
+      return current;
+    }
   }
 
   private void addDynamicField(String path, JsonNode definition) {
@@ -290,7 +300,24 @@ final class StructureParser {
         && (field.nullValue() != null || !parser.hasToken(JsonToken.VALUE_NULL))) {
       timestampCount++;
     }
-    addValue(locateValue(bindField(field, Role.VALUE)));
+    BoundValue value = locateValue(bindField(field, Role.VALUE));
+    // Every copy fails on an immense term, so the log must not bind it to the field.
+    if (skipsViolations && value.end - value.start > IndexWriter.MAX_TERM_LENGTH) {
+      try {
+        new ValueConverter(false)
+            .convertValue(
+                mapping,
+                value.binding,
+                document.buffer,
+                value.start,
+                value.end,
+                new DocumentParser.IndexedByteCounter(Long.MAX_VALUE));
+      } catch (ConvoyException immenseTerm) {
+        skipViolatingValue(field.name(), immenseTerm);
+        return;
+      }
+    }
+    addValue(value);
   }
 
   private Binding bindField(MappedField field, Role role) {

@@ -18,6 +18,7 @@ class MappingViolationTest extends ThreeRegionTestCase {
     east.mergeMapping(
         """
         {"properties": {"@timestamp": {"type": "date"}, "weight": {"type": "long"},
+          "tag": {"type": "keyword"},
           "place": {"type": "geo_point"}, "size": {"type": "object", "dynamic": "strict"}}}""");
     east.startEpoch(2);
   }
@@ -48,6 +49,18 @@ class MappingViolationTest extends ThreeRegionTestCase {
     west.compactLog();
     assertThat(east.findSource("a")).isEqualTo(source);
     assertThat(west.findSource("a")).isEqualTo(source);
+  }
+
+  @Test
+  void documentWithAnImmenseTermIsStoredAndReported() throws IOException {
+    east.write(INDEX, "layout", "{'tag':'short'}");
+    tailDocumentIsStoredAndReported("{'tag':'%s'}".formatted("word ".repeat(8000)));
+  }
+
+  @Test
+  void documentWithAMixedArrayInANewFieldIsStoredAndReported() throws IOException {
+    home.mergeMapping("{\"properties\": {\"arguments\": {\"enabled\": false}}}");
+    tailDocumentIsStoredAndReported("{'arguments':[1,{'name':'x'}]}");
   }
 
   @Test
