@@ -1,6 +1,6 @@
 # probe-1: after a controller was moved by file copy, a data node's file copy passes for a restart
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fix of [disks-3](disks-3-file-copy-passes-for-restart.md). Kind: lost data and wrong answer.
 - **Trigger.** The controllers boot from file copies while a data node keeps running, and the loss is accepted. Later that data node, still in the same session, is copied while it runs, and returns from the copy.
@@ -8,5 +8,9 @@ Status: open
 - **How it shows.** A read with `max_staleness` gets 200 with 10 of 20 acknowledged events, and health is green. Without the earlier move it gets 503.
 - **Cause.** `BootValidator.mayBeCopyOfRunningNode` exempts every session up to `last_copied_session_id`. That includes the sessions of the nodes that were not copied and ran on.
   The restore accounts only for their writes before it, but the exemption lasts until their next start.
-- **Possible fix.** Exempt no session that has sent a heartbeat since the boot from copies.
+- **Fix.** The controller records each exempt session that sends a heartbeat after the boot, in `surviving_session_ids`. A file copy of such a session counts as an old disk.
+- **Cost.** One metadata change for each such node. If the controllers are restored while the data nodes still run, and those are restored later, their shards are quarantined.
+- **Limit.** A session that never reaches a controller after that boot stays exempt.
+- **Rejected.** Ending the exemption at `accept_loss`: a node of the same backup that starts later would be quarantined. The position on the disk: a copy from before the boot does not show that the original ran on.
+- **Test.** `BootValidatorTest`, `FailureDetectorTest`
 - **Script.** `system-tests/cases/operator/probe_1_file_copy_after_moved_controller.py`
