@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
@@ -19,6 +20,7 @@ import dev.convoy.protocol.controller.catalog.LocalSettings;
 import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.lifecycle.IndexAges;
 import dev.convoy.protocol.controller.lifecycle.RetentionGuard;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
@@ -122,8 +124,8 @@ public final class CatalogMirror {
     }
     updatedIndices.values().forEach(this::updateExistingIndex);
     streamsToPrune.forEach(name -> Streams.pruneIndices(transaction, name));
-    if (isSnapshot) {
-      resolveRetainedDeletions();
+    if (isSnapshot || !Leadership.hasGroup(leader)) {
+      resolveRetainedDeletions(isSnapshot);
     }
     updatedIndices.values().stream()
         .filter(index -> index.getStream().isEmpty() && isNew(index.getUuid()))
@@ -179,14 +181,33 @@ public final class CatalogMirror {
   }
 
   /**
-   * Removes each of the {@link RetainedDeletions} unless the leader lists its index. A stream of
-   * that name may have been renamed only after the first attempt to update the index.
+   * Removes each of the {@link RetainedDeletions} unless the leader lists its index or {@link
+   * #mayLeaderAdopt may adopt it}. A stream of that name may have been renamed only after the first
+   * attempt to update the index. Only a snapshot removes a local index.
    */
-  private void resolveRetainedDeletions() {
+  private void resolveRetainedDeletions(boolean isSnapshot) {
     transaction.getState().listDeletedIndices().stream()
         .flatMap(index -> Stream.ofNullable(updatedIndices.get(index.getUuid())))
         .forEach(this::updateExistingIndex);
-    RetainedDeletions.releaseAll(transaction);
+    transaction.getState().listDeletedIndices().stream()
+        .filter(index -> (isSnapshot || index.hasFollow()) && !mayLeaderAdopt(index))
+        .forEach(transaction::removeIndex);
+  }
+
+  /**
+   * Returns whether {@code index} is a retained deletion that the leader does not list, while it
+   * awaits the catalog of a third cluster that may have written in that index.
+   */
+  private boolean mayLeaderAdopt(IndexInfo index) {
+    return ClusterState.isDeleted(index)
+        && index.hasFollow()
+        && !index.getRetainedDeletion().getIsForUploadOnly()
+        && !updatedIndices.containsKey(index.getUuid())
+        && !Leadership.hasGroup(leader)
+        && Capability.RETAINED_TAILS.isActive(leader)
+        && leader.getFailover().getUnadoptedClustersList().stream()
+            .filter(member -> !member.equals(transaction.getCluster().getName()))
+            .anyMatch(member -> !MemberReports.isExcluded(leader, member));
   }
 
   private boolean isSettingOfSkippedIndex(String changeKey) {
@@ -221,7 +242,7 @@ public final class CatalogMirror {
       IndexInfo remote = updatedIndices.get(uuid);
       if (index != null
           && (remote == null
-              ? wasKnownToLeader(index)
+              ? wasKnownToLeader(index) && !mayLeaderAdopt(index)
               : RetainedDeletions.isOtherCopy(index, remote))) {
         deleted.add(index);
       }
