@@ -1,6 +1,6 @@
 # probe-2: a planned switchover removes the copies of a deleted index whose tail another follower needs
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fix of [identity-5](identity-5-report-releases-retained-copies.md). Kind: lost data.
 - **Trigger.** Without a group, a leader writes in an index and deletes it while one follower is cut off. It then switches over to its other follower. The first follower is promoted and writes in the index.
@@ -8,6 +8,10 @@ Status: open
 - **Promise.** An index that one leader deleted and a later one wrote in "stays, with all its documents", and the copies are kept until every possible successor has mirrored the deletion (catalog.md).
   The exception for a leader that begins an epoch can be read to cover this, but [the limits](../limits-of-index-identity.md) apply it only to the holder.
 - **How it shows.** In all three regions the index stays without the former leader's last write, which is in no conflict entry, and reads are complete. Without the switchover it has every write.
-- **Cause, by reading.** At the new leader's first snapshot, `CatalogMirror.resolveRetainedDeletions` releases each retained index that this leader does not list. The new leader has only mirrored the deletion, so it retains nothing.
-- **Possible fix.** A former leader keeps the copies until its leader reports that every member has mirrored the deletion. Or a switchover without `force` gets 503 while the leader retains an index for a third cluster.
+- **Cause.** At the new leader's first snapshot, `CatalogMirror.resolveRetainedDeletions` releases each retained index that this leader does not list. The new leader has only mirrored the deletion, so it retains nothing.
+- **Fix.** Without a group, a follower keeps such copies while its leader awaits the catalog of a third cluster whose loss it has not accepted. It checks that at every catalog update.
+- **Cost.** The disk of those copies, within the same limits as on a leader, and one scan of the indices per update.
+- **Limit.** They are released once the leader has merged that catalog. If the third cluster is cut off again before it mirrors the deletion, and is promoted, it still gets no tail.
+- **Rejected.** A 503 for the switchover: one unreachable follower would block maintenance for 12 hours after each deletion.
+- **Test.** `RetainedDeletionsOnFollowerTest`
 - **Script.** `system-tests/cases/catalog/probe_2_switchover_releases_retained_copies.py`
