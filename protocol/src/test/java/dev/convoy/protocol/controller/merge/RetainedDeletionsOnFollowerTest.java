@@ -41,7 +41,10 @@ class RetainedDeletionsOnFollowerTest extends TwoClusterTestCase {
         .containsExactly(uuid);
 
     int knownVersion = west.listStates().size() - 1;
-    exchangeCatalogs(west, east);
+    east.enterEpochOf(west);
+    west.update(transaction -> CatalogAdoption.apply(transaction, east.exportCatalog(0, "west")));
+    assertThat(west.getState().cluster().getFailover().getUnadoptedClustersList())
+        .doesNotContain("east");
     home.update(
         transaction -> CatalogMirror.apply(transaction, west.exportCatalog(knownVersion, "home")));
 
