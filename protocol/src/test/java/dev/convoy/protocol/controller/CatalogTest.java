@@ -78,7 +78,7 @@ class CatalogTest {
         "illegal_argument_exception",
         "[no-port]",
         () -> home.putSetting("cluster.remote.east.seeds", "a:1,no-port"));
-    assertFails("x_content_parse_exception", "[warm]", () -> putPolicy("'warm':{}"));
+    assertFails("x_content_parse_exception", "[frozen]", () -> putPolicy("'frozen':{}"));
   }
 
   @Test
