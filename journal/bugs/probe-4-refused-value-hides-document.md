@@ -8,7 +8,7 @@ Status: fixed
 - **Promise.** A value that the leader's mapping refuses stays in the source and is not indexed (tail-recovery.md). The exception for "the mapping's limits" can be read to cover the long value, but not the array.
 - **How it shows.** Complete reads in both regions lack the acknowledged document. It is only in `convoy-conflicts`. The other 813 documents of that program's 132 pairs of mappings were stored.
 - **Cause.** `ValueConverter.checkTermLength`, and the check of a new field with two types in one document, throw without regard to `skipsViolations`.
-- **Fix.** In a merge, `StructureParser` logs an immense term as an unindexed value. A new field takes the type of its earlier values, and the others are skipped as violations.
+- **Fix.** In a merge, `StructureParser` logs an immense term as an unindexed value. A new field takes the type of its earlier values, and the others are skipped as violations. So is the value of a blank field name, which had the same effect.
 - **Cost.** The long value is missing from the field's multi-fields too. A merged source above 32,766 bytes bypasses the known layouts.
 - **Rejected.** Skipping the term in `ValueConverter`: the log would bind it to the field, and a copy on an earlier release would fail on it.
 - **Test.** `MappingViolationTest`

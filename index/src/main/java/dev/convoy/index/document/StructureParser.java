@@ -95,7 +95,14 @@ final class StructureParser {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
       document.hasDocCount |= object.name().isEmpty() && name.equals("_doc_count");
-      parseProperty(object, Mapping.splitPath(name));
+      List<String> names;
+      try {
+        names = Mapping.splitPath(name);
+      } catch (ConvoyException invalidName) {
+        skipViolatingValue(object.name(), invalidName);
+        continue;
+      }
+      parseProperty(object, names);
     }
   }
 

@@ -64,6 +64,12 @@ class MappingViolationTest extends ThreeRegionTestCase {
   }
 
   @Test
+  void documentWithABlankFieldNameIsStoredAndReported() throws IOException {
+    home.mergeMapping("{\"properties\": {\"labels\": {\"enabled\": false}}}");
+    tailDocumentIsStoredAndReported("{'labels':{'':1,'a..b':2}}");
+  }
+
+  @Test
   void documentOfAJoinerIsStoredAndTheVersionThatItDisplacesIsReportedToo() throws IOException {
     home.write(INDEX, "a", "{'weight':'heavy'}");
     east.write(INDEX, "a", "{'weight':1}");
