@@ -62,7 +62,7 @@ No rule satisfies both. The successor cannot help: it has acknowledged its write
 
 So the only writes that can be missing are those whose deletion their own leader acknowledged. `index.retention_lease.period` sets the time.
 
-A holder that leads again keeps the copies ([identity-6](bugs/identity-6-promotion-releases-retained-copies.md)). One that follows a third leader does not yet ([identity-9](bugs/identity-9-third-leader-releases-retained-copies.md)).
+A holder that leads again keeps the copies ([identity-6](bugs/identity-6-promotion-releases-retained-copies.md)). One that follows a third leader keeps them, without a group, until that leader has merged every catalog ([identity-9](bugs/identity-9-third-leader-releases-retained-copies.md)).
 adoption of that UUID would have to revive the retained entry, with its files. It was not built ([identity-6](bugs/identity-6-promotion-releases-retained-copies.md)). It needs a restore of the former leader, or its promotion before it has reported to its successor.
 
 ## Two clusters both acknowledge after a promotion
