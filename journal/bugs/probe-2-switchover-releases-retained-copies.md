@@ -13,6 +13,6 @@ Status: fixed
 - **Cost.** The disk of those copies, within the same limits as on a leader, and one scan of the indices per update.
 - **Limit.** They are released once the leader has merged that catalog. If the third cluster is cut off again before it mirrors the deletion, and is promoted, it still gets no tail.
 - **Rejected.** A 503 for the switchover: one unreachable follower would block maintenance for 12 hours after each deletion.
-- **Seen in the sweep.** Seed 97001285 of `--local` stalled with the fix and passed without it. The leader had voted for a switchover 75 ms after the controller of its target failed over, and nobody repeated the promotion. No link to the retained copies was found.
+- **Seen in the sweep.** Seed 97001285 of `--local` stalled with the fix and passed without it. The leader had voted for a switchover 75 ms after the controller of its target failed over, and nobody repeated the promotion. Seed 97002918 stalls in the same way with and without the fix.
 - **Test.** `RetainedDeletionsOnFollowerTest`
 - **Script.** `system-tests/cases/catalog/probe_2_switchover_releases_retained_copies.py`
