@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** The shards in which this node may have left unreachable objects. Thread-safe. */
 final class CollectionQueue {
@@ -49,6 +50,10 @@ final class CollectionQueue {
 
   boolean containsShard(ShardId shardId) {
     return requests.containsKey(shardId);
+  }
+
+  boolean containsMatchingShard(Predicate<ShardId> predicate) {
+    return requests.keySet().stream().anyMatch(predicate);
   }
 
   /** Stops at the first failure. That shard is then retried after the others. Blocks. */

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
@@ -28,10 +29,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -89,6 +92,13 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final ExecutorService executor;
   private final CollectionQueue collections = new CollectionQueue(System::nanoTime);
   private final CollectionQueue restoreScans = new CollectionQueue(System::nanoTime);
+
+  /** The targets of ended restore copies, whose writes may have followed the sweep of a failure. */
+  private final CollectionQueue restoreCollections = new CollectionQueue(System::nanoTime);
+
+  /** Has one element per running restore copy. */
+  private final Queue<ShardId> restoringShards = new ConcurrentLinkedQueue<>();
+
   private final Set<ShardId> storingShards = ConcurrentHashMap.newKeySet();
 
   /** Lets a repeated upload or import reuse the chunks of failed ones, until a commit is stored. */
@@ -166,7 +176,20 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
               }
             });
     return startOperation(
-        () -> copier.copyCommit(source == null ? localRepository : source, task.source(), target));
+        () -> {
+          restoringShards.add(task.shardId());
+          Duration repeatDelay = Duration.ZERO;
+          try {
+            return copier.copyCommit(
+                source == null ? localRepository : source, task.source(), target);
+          } catch (IOException | InterruptedException failure) {
+            repeatDelay = CollectionQueue.ABANDONED_WRITE_DELAY;
+            throw failure;
+          } finally {
+            restoreCollections.addShard(task.shardId(), repeatDelay);
+            restoringShards.remove(task.shardId());
+          }
+        });
   }
 
   @Override
@@ -221,7 +244,12 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   @Override
   public boolean isSweepPending() {
-    return isSweepPending;
+    ClusterState state = control.getState();
+    Predicate<ShardId> isUnused = shardId -> !GarbageRules.isDirectoryInUse(state, shardId);
+    // A copy enters restoreCollections before it leaves restoringShards.
+    return isSweepPending
+        || restoringShards.stream().anyMatch(isUnused)
+        || restoreCollections.containsMatchingShard(isUnused);
   }
 
   void setSweepPending(boolean isPending) {
@@ -253,6 +281,22 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   /** Runs the collections that failed transfers and deletions have made necessary. Blocks. */
   void runDueCollections() throws IOException, InterruptedException {
     collections.collectDueShards(this::collectLeftObjects);
+    restoreCollections.collectDueShards(this::collectFailedRestore);
+  }
+
+  /**
+   * A restore that fails after the read barrier is swept with every write of the ended copy. A
+   * shard without a detached index is left to the full sweep, because a boot may have forgotten it.
+   */
+  private boolean collectFailedRestore(ShardId shardId) throws IOException, InterruptedException {
+    TransferPool.waitForResult(
+        control.submit(control.getLocalCluster(), shardId, GarbageRules.createReadBarrier()));
+    ClusterState state = control.getState();
+    if (state.detachedIndices().containsKey(shardId.indexUuid())
+        && !GarbageRules.isDirectoryInUse(state, shardId)) {
+      collector.collectDeletedShards(List.of(shardId));
+    }
+    return true;
   }
 
   /** Schedules the search for a shard's objects from after a restored backup. */

@@ -11,12 +11,15 @@ import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.Sha256;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CommitManifest;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordCommit;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
+import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.server.runtime.TestRuntime;
 import java.io.IOException;
@@ -110,6 +113,38 @@ class ObjectCommitStoreTest {
     for (AutoCloseable resource : List.of(primary, backup, follower, home, east)) {
       resource.close();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cancelled,0", "'',2"})
+  void restoreCopyDeletesItsObjectsOnlyIfTheRestoreHasFailed(String failure, int expectedCount)
+      throws Exception {
+    StoredCommit commit = uploadCommit(primary, createCommit(1));
+    var shardId = new ShardId(8, 0);
+    String directory = ObjectKey.formatShardDirectory(home.control.getState().cluster(), shardId);
+    DetachedIndex.Builder detached = DetachedIndex.newBuilder();
+    detached.getIndexBuilder().setUuid(shardId.indexUuid());
+    detached.getRestoreBuilder().setId(1);
+    detached.addShardsBuilder();
+    home.applyDelta(MetadataDelta.newBuilder().addDetachedIndices(detached));
+    primary.setSweepPending(false);
+    var hook = new BlockingHook();
+    home.store.beforePut = hook;
+    CompletableFuture<ObjectKey> copy =
+        primary.restoreCommit(new Restore.CopyTask(1, "", shardId, commit, directory, 1), null);
+    hook.reached.get();
+
+    detached.getRestoreBuilder().setFailure(failure);
+    home.applyDelta(MetadataDelta.newBuilder().addDetachedIndices(detached));
+    boolean wasPendingDuringWrite = primary.isSweepPending();
+    hook.released.complete(null);
+    waitUntil(copy::isDone);
+    assertThat(wasPendingDuringWrite).isEqualTo(!failure.isEmpty());
+    assertThat(primary.isSweepPending()).isEqualTo(!failure.isEmpty());
+
+    primary.runDueCollections();
+    assertThat(home.store.listObjects(directory)).hasSize(expectedCount);
+    assertThat(primary.isSweepPending()).isFalse();
   }
 
   @Test
