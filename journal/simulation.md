@@ -73,18 +73,20 @@ These are in the default mode, and no range was run twice.
 | 14aaff75 | 5,000 from 91,010,000 | 0 |
 | 82a604e6, with the change of a45bc4db | 1,000 multiples of 5 from 91,020,000 | 0 |
 | 315aa352 | 15,000 from 91,030,000 | 0 |
+| beb91dd2, whose checkers have narrower exemptions | 5,000 from 97,000,000 | 1: [checker-1](bugs/checker-1-release-and-promotion-in-one-step.md) |
 
 The first row's rate predicts fewer than one failure in 5,000 seeds, so one clean sweep of that size is weak evidence. The fix of
 [restore-1](bugs/restore-1-restored-leader-without-evidence-loses-write.md) shows the same: it made the checker's model of a deleted event obsolete, which 10,000 random
 seeds missed and `ScriptedFailoverTest` found at once.
 
-These are of `--local`, since its operator deletes the unfollowed indices that block a promotion. Each was stopped early, so no run of 5,000 seeds has passed yet.
+These are of `--local`, since its operator deletes the unfollowed indices that block a promotion. No run of 5,000 seeds has passed yet.
 [Earlier sweeps](limits-of-index-identity.md#sweeps-of---local) correspond to `--reunions`, of which only the seeds 1 to 150 have been run since.
 
 | Code | Seeds | Failed |
 |---|---|---|
 | 265e6c25, with a first version of identity-6's fix | About 820 from 96,000,000 | 2 stalls: [identity-10](bugs/identity-10-repeated-tombstone-blocks-merge.md), and [identity-11](bugs/identity-11-former-leader-keeps-expired-index.md), which is not fixed |
 | With identity-10's fix | 300 from 96,001,000 | 0 |
-| The changes up to 7042c10f, built before their last rebases | 2,400 from 96,002,000 | 0 |
+| The changes up to 7042c10f, built before their last rebases | 5,000 from 96,002,000 | 1 stall: [liveness-2](bugs/liveness-2-leader-waits-for-abandoned-switchover.md) |
+| With the fix of probe-2 | 1,550 above 97,000,000 | 2 stalls: liveness-2 |
 
 The second row's code also passed 400 multiples of 5 from 96,500,000 in the default mode.
