@@ -221,3 +221,9 @@ Its run for CPU per search gave 292.4 us.
   flushes 4.5, merges 1.6. Rates between 180,000 and 300,000 were not run on this commit; 260,000 was sustained earlier.
 - **Client ids** miss the byte goals by 70 B and 17 B. **2 KB events** spend 1.9 of 8.5 cores each in shard workers and
   flushes, and 1.5 in merges.
+
+## The peer loses hits of a sort
+
+`OpenSearchDifferentialTest` failed in some runs with a fixed seed. For a descending sort on a sparse date and then a unique serial, with `track_total_hits: 50`, OpenSearch gave hit 40
+no date and the serial 524, and hit 41 the serial 1372. No order allows both, whereas Convoy continued with 501. The likely cause is its skipping of documents after the 50th, which depends on
+its segments. The test now takes the expected hits from the same request with `track_total_hits: true`, and everything else from the original request.

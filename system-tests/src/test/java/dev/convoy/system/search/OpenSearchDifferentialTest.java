@@ -192,7 +192,7 @@ final class OpenSearchDifferentialTest {
   }
 
   private JsonNode compareResponses(String method, String path, Object body, Object peerBody) {
-    JsonNode expected = normalize(openSearch.send(method, path, peerBody), body);
+    JsonNode expected = fetchExpectedResponse(method, path, peerBody);
     Response actual = convoy.send(method, path, body);
     // OpenSearch 3.5 fails internally on a few valid sorts, which leaves nothing to compare with.
     boolean peerFailed =
@@ -206,6 +206,25 @@ final class OpenSearchDifferentialTest {
             difference ->
                 differences.add("%s for %s %s %s".formatted(difference, method, path, body)));
     return expected.get("body");
+  }
+
+  /**
+   * OpenSearch skips documents once it has counted {@code track_total_hits} of them, and a sort can
+   * then lose hits, depending on its segments. The hits therefore come from an exhaustive search.
+   */
+  private static JsonNode fetchExpectedResponse(String method, String path, Object body) {
+    JsonNode expected = normalize(openSearch.send(method, path, body), body);
+    if (body instanceof ObjectNode search
+        && search.has("track_total_hits")
+        && expected.at("/body/hits") instanceof ObjectNode hits) {
+      Response exhaustive =
+          openSearch.send(method, path, search.deepCopy().put("track_total_hits", true));
+      JsonNode response = normalize(exhaustive, body).required("body");
+      if (exhaustive.isSuccessful() && !response.has("has_shard_failures")) {
+        hits.set("hits", response.requiredAt("/hits/hits"));
+      }
+    }
+    return expected;
   }
 
   /** Removes what docs/search.md lists as different. */
