@@ -277,9 +277,9 @@ public record LocalReader(
     ShardId shardId = target.shardId();
     IndexInfo index = IndexLookup.findIndex(admission.state(), shardId.indexUuid());
     if (requirements.pin() != null) {
-      // The copies of a deleted index can stay open.
+      // The copies of a deleted index can stay open. The coordinator retries until it knows why.
       if (index != null && ClusterState.isDeleted(index)) {
-        throw Pin.createMissingError();
+        return createUnavailableFailure(target, "belongs to a deleted index");
       }
       opened.addShard(pins.acquireShard(requirements.pin(), shardId));
       return null;
