@@ -53,8 +53,9 @@ of tests. Seven more slow classes were then taken out, because that left too lit
 
 ## The table of costs
 
-The first `costs.tsv` has measured rows for the unit tests and a part of the system tests and scripts. The rows of the mutants, `SimulationTest` and
-`lint.java` are estimates. `bin/test --all --update-costs` on an idle machine replaces them.
+`costs.tsv` is from a whole run beside other load, which took 36 minutes, with the mutants' times scaled down by hand. `bin/test --all --update-costs` on an idle machine replaces it.
+With that table, `.ci/run` took 22.6 minutes on 32 cores at a494ba4b: 1.5 for the installation and the build, and 21.0 for 514 jobs and 33,200 CPU seconds. That is 17.3 minutes of
+32 busy cores, so 20 minutes need less work, and not only a better order. The mutants end last, and `LeadershipMutationTest` alone takes about 2,200 CPU seconds.
 
 ## Review of the runner
 
