@@ -12,7 +12,7 @@ from .links import list_dead_links, list_manual_pages
 from .paths import ROOT_DIRECTORY, TARGET_DIRECTORY
 from .scripts import list_bugs, list_inconsistencies
 
-PYTHON_PATHS = ["system-tests/cases", "system-tests/history", "system-tests/runner", "bin/test", "bin/test-cases"]
+PYTHON_PATHS = ["benchmarks", "system-tests/cases", "system-tests/history", "system-tests/runner", "bin/test", "bin/test-cases"]
 
 
 class CommandJob(Job):
