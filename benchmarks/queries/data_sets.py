@@ -1,0 +1,113 @@
+"""The schemas and the deterministic generators of the compared data."""
+from __future__ import annotations
+
+import itertools
+import json
+import math
+import random
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from client import Json
+
+START_MS, HOUR_MS, DAY_MS = 1_798_761_600_000, 3_600_000, 86_400_000
+BULK_SIZE = 4000
+LOG_BULK_COUNT, LOG_STEP_MS = 1000, 60
+LOG_END_MS = START_MS + LOG_BULK_COUNT * BULK_SIZE * LOG_STEP_MS
+STREAM_COUNT, GENERATION_COUNT, BULKS_PER_GENERATION = 12, 24, 3
+PARCEL_BULK_COUNT, PARCEL_STEP_MS = 400, 100
+CUSTOMER_COUNT, TAG_COUNT = 200_000, 300
+SERVICES = "gateway booking tracking billing routing customs labels rating search audit notify export".split()
+STATUSES = [200] * 80 + [304] * 9 + [404] * 5 + [302] * 3 + [400, 500, 503]
+EVENT_TYPES = ["position"] * 10 + ["scanned"] * 4 + ["loaded", "unloaded", "departed", "arrived", "delayed", "delivered"]
+VOCABULARY = ["".join(letters) for letters in random.Random(1).sample(list(itertools.product("abcdefghiklmnoprstuw", repeat=4)), 8000)]
+VOCABULARY_WEIGHTS = list(itertools.accumulate((rank + 2) ** -1.1 for rank in range(len(VOCABULARY))))
+CITIES = [(38 + index * 37 % 200 / 10, -8 + index * 91 % 330 / 10) for index in range(60)]
+
+
+class DataSet(NamedTuple):
+    field_types: dict[str, str]
+    sort_field: str
+    stream_names: list[str]
+    generation_count: int
+    bulks_per_generation: int
+    # Arguments: the indexes of the stream, the generation and the bulk.
+    generate_bulk: Callable[[int, int, int], Iterator[str]]
+    # Its matches are deleted after the load.
+    deletion_query: Json = None
+
+
+def format_path(rank: int) -> str:
+    return f"/{SERVICES[rank % 12]}/v{rank % 3 + 1}/{VOCABULARY[rank // 12 % 997]}/{rank * 7919 % 1_000_003}"
+
+
+def format_shipment(stream: int, serial: int) -> str:
+    return "FF%02d%08d" % (stream, serial * 48_271 % 99_999_989)
+
+
+def format_customer(serial: int) -> str:
+    return f"{VOCABULARY[serial % 500]}-{serial * 7919 % 1_000_003:07}"
+
+
+def generate_logs(_stream: int, _generation: int, bulk_index: int) -> Iterator[str]:
+    """Timestamps are unique and slightly out of order. A session lasts about an hour; hosts and paths are skewed."""
+    generator = random.Random(bulk_index)
+    draw = generator.random
+    for serial in range(bulk_index * BULK_SIZE, (bulk_index + 1) * BULK_SIZE):
+        session = serial // 6 + int(10_000 * draw() ** 3)
+        address = session % 150_001 * 2_654_435_761 % 2**24
+        yield ('{"@timestamp":%d,"service":"%s","host":"node-%04d","path":"%s","session":"%012x","client_ip":"10.%d.%d.%d",'
+               '"status":%d,"bytes":%d,"duration":%.3f,"message":"%s"}') % (
+            START_MS + (serial ^ 5) * LOG_STEP_MS + int(LOG_STEP_MS * draw()), SERVICES[int(12 * draw() ** 1.5)],
+            int(1500 * draw() ** 1.5) * 7 % 1500, format_path(int(120_000 * draw() ** 3)), session * 0x9E3779B97F4B % 2**48,
+            address >> 16, address >> 8 & 255, address & 255, STATUSES[int(100 * draw())], int(math.exp(5 + 9 * draw())),
+            math.exp(8 * draw() ** 1.5), " ".join(generator.choices(VOCABULARY, cum_weights=VOCABULARY_WEIGHTS, k=6 + int(8 * draw()))))
+
+
+def generate_fleet(stream: int, generation: int, bulk_index: int) -> Iterator[str]:
+    """A generation is one hour. Timestamps are unique across the streams."""
+    draw = random.Random(f"{stream} {generation} {bulk_index}").random
+    step_ms = HOUR_MS // (BULKS_PER_GENERATION * BULK_SIZE)
+    for serial in range(bulk_index * BULK_SIZE, (bulk_index + 1) * BULK_SIZE):
+        shipment = generation * 300 + int(6000 * draw())
+        yield ('{"@timestamp":%d,"shipment_id":"%s","event_type":"%s","depot":"depot-%03d","carrier":"carrier-%02d",'
+               '"vehicle_id":"V%02d-%03d","delay_minutes":%d,"temperature":%.1f,"odometer_km":%.2f}') % (
+            START_MS + generation * HOUR_MS + serial * step_ms + STREAM_COUNT * int(step_ms // STREAM_COUNT * draw()) + stream,
+            format_shipment(stream, shipment), EVENT_TYPES[int(20 * draw())], (stream * 9 + int(40 * draw() ** 2)) % 120,
+            shipment * shipment % 37, stream, shipment % 400, int(240 * draw() ** 4), 2 + 3 * (draw() + draw()) + 20 * draw() ** 200,
+            shipment % 400 * 900 + generation * 60 + serial / 200)
+
+
+def generate_parcels(_stream: int, _generation: int, bulk_index: int) -> Iterator[str]:
+    """Has geo points around cities, arrays (tags, item_prices) and missing values (rating, courier)."""
+    generator = random.Random(f"parcels {bulk_index}")
+    draw = generator.random
+    for serial in range(bulk_index * BULK_SIZE, (bulk_index + 1) * BULK_SIZE):
+        city = int(len(CITIES) * draw() ** 2)
+        latitude, longitude = CITIES[city]
+        document = {
+            "@timestamp": START_MS + serial * PARCEL_STEP_MS + int(PARCEL_STEP_MS * draw()),
+            "customer": format_customer(int(CUSTOMER_COUNT * draw() ** 2)), "city": f"city-{city:02}", "batch": int(50 * draw()),
+            "location": {"lat": round(generator.gauss(latitude, 0.4), 4), "lon": round(generator.gauss(longitude, 0.6), 4)},
+            "tags": sorted({f"tag-{int(TAG_COUNT * draw() ** 3):03}" for _ in range(int(4 * draw()))}),
+            "item_prices": [int(math.exp(3 + 7 * draw())) for _ in range(1 + int(3 * draw() ** 2))],
+            "weight_kg": round(math.exp(4 * draw()) / 2, 2)}
+        if draw() < 0.3:
+            document["rating"] = 1 + int(5 * draw() ** 0.5)
+        if draw() < 0.8:
+            document["courier"] = f"courier-{city * 50 + int(50 * draw()):04}"
+        yield json.dumps(document, separators=(",", ":"))
+
+
+DATA_SETS = {
+    "logs": DataSet({"@timestamp": "date", "service": "keyword", "host": "keyword", "path": "keyword", "session": "keyword",
+                     "client_ip": "ip", "status": "integer", "bytes": "long", "duration": "double", "message": "text"},
+                    "session", ["logs"], 1, LOG_BULK_COUNT, generate_logs),
+    "fleet": DataSet({"@timestamp": "date", "shipment_id": "keyword", "event_type": "keyword", "depot": "keyword", "carrier": "keyword",
+                      "vehicle_id": "keyword", "delay_minutes": "integer", "temperature": "double", "odometer_km": "double"},
+                     "shipment_id", [f"fleet-{stream:02}" for stream in range(STREAM_COUNT)], GENERATION_COUNT, BULKS_PER_GENERATION,
+                     generate_fleet),
+    "parcels": DataSet({"@timestamp": "date", "customer": "keyword", "city": "keyword", "batch": "integer", "location": "geo_point",
+                        "tags": "keyword", "item_prices": "long", "weight_kg": "double", "rating": "integer", "courier": "keyword"},
+                       "customer", ["parcels"], 1, PARCEL_BULK_COUNT, generate_parcels, {"term": {"batch": 7}}),
+}
