@@ -21,10 +21,16 @@ public final class MonitorRegistry {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final List<RegisteredCheck> healthChecks = new CopyOnWriteArrayList<>();
   private final String nodeName;
+  private final WriteStageTimers writeStages;
 
   public MonitorRegistry(String clusterName, String nodeName) {
     this.nodeName = nodeName;
     meters.config().commonTags("cluster", clusterName, "node", nodeName);
+    writeStages = new WriteStageTimers(meters);
+  }
+
+  public WriteStageTimers getWriteStages() {
+    return writeStages;
   }
 
   public PrometheusMeterRegistry getMeters() {

@@ -2,6 +2,7 @@ package dev.convoy.server.runtime;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.monitor.WriteStageTimers;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.Map;
@@ -58,6 +59,11 @@ public final class NodeExecutors implements Closeable {
     requestWorkers = createFixedPool("request-worker", Math.max(2, CORE_COUNT));
     adminWorkers = createBoundedPool("admin", 2, ADMIN_QUEUE_CAPACITY);
     listingWorkers = createBoundedPool("listing", 2, ADMIN_QUEUE_CAPACITY);
+  }
+
+  /** Returns the timers that follow a write from one executor to the next. */
+  public WriteStageTimers getWriteStages() {
+    return monitor.getWriteStages();
   }
 
   /** The caller bounds the number of queued tasks. */

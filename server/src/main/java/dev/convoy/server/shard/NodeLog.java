@@ -3,6 +3,7 @@ package dev.convoy.server.shard;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.replication.LogReplay;
 import dev.convoy.protocol.replication.LogRetention;
+import dev.convoy.server.monitor.WriteStage;
 import dev.convoy.storage.wal.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,7 +20,7 @@ final class NodeLog implements LogRetention.Host {
 
   private long tickCount;
 
-  private record PendingFrame(long ticket, int byteCount) {}
+  private record PendingFrame(long ticket, int byteCount, long appendedNanos) {}
 
   NodeLog(ShardContext context, WriteAheadLog log) {
     this.context = context;
@@ -37,13 +38,15 @@ final class NodeLog implements LogRetention.Host {
 
   void writeFrame(byte[] frame, long ticket, boolean syncsPosition) {
     context.memory.addQueuedBytes(frame.length);
-    pendingFrames.add(new PendingFrame(ticket, frame.length));
+    pendingFrames.add(new PendingFrame(ticket, frame.length, System.nanoTime()));
     log.append(frame, ticket, syncsPosition);
   }
 
   void onDurable(long ticket) {
     while (!pendingFrames.isEmpty() && pendingFrames.getFirst().ticket <= ticket) {
-      context.memory.addQueuedBytes(-pendingFrames.removeFirst().byteCount);
+      PendingFrame frame = pendingFrames.removeFirst();
+      context.memory.addQueuedBytes(-frame.byteCount);
+      context.writeStages.finishStage(WriteStage.FSYNC, frame.appendedNanos);
     }
     context.protocol.getReplication().onDurable(ticket);
   }

@@ -9,6 +9,7 @@ import dev.convoy.index.engine.segment.encoding.VerifiedCache;
 import dev.convoy.model.ShardId;
 import dev.convoy.server.copy.DiskSpace;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.monitor.WriteStageTimers;
 import dev.convoy.server.packing.FramePacking;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -38,6 +39,7 @@ final class ShardContext {
   final ProtocolAccess protocol;
   final FramePacking packing;
   final TermDirectory terms;
+  final WriteStageTimers writeStages;
   final CopyRegistry copies = new CopyRegistry();
   final CopyLeftovers leftovers = new CopyLeftovers(this);
   final DeletedShardErasure deletedShards = new DeletedShardErasure(this);
@@ -81,13 +83,15 @@ final class ShardContext {
     mergers = executors.mergers;
     compactors = executors.compactors;
     memory = new MemoryAccounting(budgets);
+    writeStages = executors.getWriteStages();
     protocol = new ProtocolAccess(loop);
     packing =
         new FramePacking(
             transport::send,
             executors.createFixedPool("packer", 1),
             this::findDecoder,
-            budgets.packingBytes);
+            budgets.packingBytes,
+            writeStages);
     applies = new BatchingExecutor(loop, workers);
     completions = new BatchingExecutor(loop, executors.requestWorkers);
   }

@@ -23,6 +23,8 @@ import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.client.CatalogBarrier;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.monitor.WriteStage;
+import dev.convoy.server.monitor.WriteStageTimers;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.TransportException;
@@ -63,6 +65,7 @@ public final class WriteCoordinator implements Closeable {
   private final PrimarySender sender;
   private final CoordinatorState sharedState;
   private final Executor workers;
+  private final WriteStageTimers stages;
   private final ScheduledExecutorService timer;
   private final Set<RunningWrite> runningWrites = ConcurrentHashMap.newKeySet();
   private final Map<String, CompletableFuture<CommandResult>> creations = new ConcurrentHashMap<>();
@@ -81,6 +84,7 @@ public final class WriteCoordinator implements Closeable {
     sharedState = new CoordinatorState(nodeName, new SecureRandom());
     maxStepBytes = Math.min(4 << 20, budgets.maxDocumentBytes);
     workers = executors.requestWorkers;
+    stages = executors.getWriteStages();
     timer = executors.createScheduler("write-coordinator");
     metadata.addListener(this::onStateChanged);
     var _ =
@@ -242,12 +246,17 @@ public final class WriteCoordinator implements Closeable {
         Duration timeout,
         Consumer<List<ShardWriteResponse>> callback) {
       primaryRequestCount.increment();
+      long sentNanos = System.nanoTime();
       var _ =
           sender
               .send(node, writes, timeout)
               .exceptionally(
                   failure -> Collections.nCopies(writes.size(), translateFailure(failure)))
-              .thenAccept(responses -> tasks.submitTask(() -> callback.accept(responses)));
+              .thenAccept(
+                  responses -> {
+                    stages.finishStage(WriteStage.PRIMARY_REQUEST, sentNanos);
+                    tasks.submitTask(() -> callback.accept(responses));
+                  });
     }
 
     @Override

@@ -18,6 +18,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.replication.message.Sender;
 import dev.convoy.protocol.replication.message.SourceFrame;
+import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.transport.Action;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -199,7 +200,8 @@ class FramePackingTest {
         (_, action, payload) -> network.add(new Message(action, payload)),
         packingTasks::add,
         _ -> decoder,
-        maxHeapBytes);
+        maxHeapBytes,
+        new MonitorRegistry("test", "test").getWriteStages());
   }
 
   private List<RecordBatch> createBatches(int count) {

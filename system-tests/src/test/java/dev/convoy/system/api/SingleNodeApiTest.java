@@ -213,6 +213,19 @@ class SingleNodeApiTest {
   }
 
   @Test
+  void timesEachStageOfABulk() {
+    client.post("/events-timed/_bulk", BULK_ITEM);
+    client.post("/events-timed/_bulk", BULK_ITEM);
+    String metrics = client.send("GET", "/metrics", null).body();
+    for (String stage :
+        "receive parse route primaries render primary_request queue validate loop commit respond fsync"
+            .split(" ", -1)) {
+      assertThat(metrics)
+          .containsPattern("convoy_write_stage_seconds_count\\{.*stage=\"" + stage + "\"} [1-9]");
+    }
+  }
+
+  @Test
   void exportsEveryMetricThatTheAlertRulesUse() throws IOException {
     String rules = Files.readString(Path.of("../docs/alerts.yml"));
     List<String> names =

@@ -20,6 +20,8 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.http.RsyslogRetries;
 import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.monitor.WriteStage;
+import dev.convoy.server.monitor.WriteStageTimers;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.server.write.WriteOptions;
@@ -30,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
@@ -53,11 +56,17 @@ final class WriteEndpoints {
   private final LeaderForwarder forwarder;
   private final MemoryBudget itemBudget;
   private final long maxDocumentBytes;
+  private final WriteStageTimers stages;
   private final LongAdder acknowledgedCount = new LongAdder();
   private final LongAdder conflictCount = new LongAdder();
   private final LongAdder failedCount = new LongAdder();
 
-  WriteEndpoints(WriteCoordinator coordinator, LeaderForwarder forwarder, HeapBudgets budgets) {
+  WriteEndpoints(
+      WriteCoordinator coordinator,
+      LeaderForwarder forwarder,
+      HeapBudgets budgets,
+      WriteStageTimers stages) {
+    this.stages = stages;
     this.coordinator = coordinator;
     this.forwarder = forwarder;
     this.itemBudget = budgets.writeItems;
@@ -99,28 +108,43 @@ final class WriteEndpoints {
   }
 
   private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
+    long receivedNanos = stages.finishStage(WriteStage.RECEIVE, request.receivedNanos());
     int maxItemCount =
         (int) Math.min(MAX_BULK_ITEMS, itemBudget.getLimitBytes() / ITEM_OVERHEAD_BYTES);
     List<BulkItem> items =
         BulkParser.parse(request.body(), request.getParameter("target", ""), maxItemCount);
-    return writeItems(
-        request,
+    long parsedNanos = stages.finishStage(WriteStage.PARSE, receivedNanos);
+    // The results can arrive before the routing thread has recorded its end.
+    var routedNanos = new AtomicLong(parsedNanos);
+    CompletableFuture<RestResponse> response =
+        writeItems(
+            request,
+            items,
+            token -> {
+              long writtenNanos = stages.finishStage(WriteStage.PRIMARIES, routedNanos.get());
+              RestResponse rendered = renderBulk(request, items, token);
+              stages.finishStage(WriteStage.RENDER, writtenNanos);
+              return rendered;
+            });
+    routedNanos.set(stages.finishStage(WriteStage.ROUTE, parsedNanos));
+    return response;
+  }
+
+  private RestResponse renderBulk(
+      RestRequest request, List<BulkItem> items, CheckpointToken token) {
+    throwIfAllRefused(items);
+    if (request.context().retriesOnlyWholeRequests()) {
+      throwIfAnyIsRetryable(items);
+    }
+    long elapsedNanos = System.nanoTime() - request.receivedNanos();
+    return WriteResponses.formatBulk(
         items,
-        token -> {
-          throwIfAllRefused(items);
-          if (request.context().retriesOnlyWholeRequests()) {
-            throwIfAnyIsRetryable(items);
-          }
-          long elapsedNanos = System.nanoTime() - request.receivedNanos();
-          return WriteResponses.formatBulk(
-              items,
-              token,
-              TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
-              selectFormat(
-                  request,
-                  !ClientDialect.rejectsUnknownKeys(request)
-                      && ClusterSettings.includesBulkCheckpoint(coordinator.getState().cluster())));
-        });
+        token,
+        TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+        selectFormat(
+            request,
+            !ClientDialect.rejectsUnknownKeys(request)
+                && ClusterSettings.includesBulkCheckpoint(coordinator.getState().cluster())));
   }
 
   private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteItem.Type type) {

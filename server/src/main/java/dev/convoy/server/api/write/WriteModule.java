@@ -36,7 +36,7 @@ public final class WriteModule implements Closeable {
     forwarder =
         new LeaderForwarder(
             coordinator, metadata, transport, refresher, budgets.writeItems, executors);
-    endpoints = new WriteEndpoints(coordinator, forwarder, budgets);
+    endpoints = new WriteEndpoints(coordinator, forwarder, budgets, executors.getWriteStages());
     reporter = new TimeRangeReporter(nodeName, metadata, shards, executors);
   }
 
