@@ -68,7 +68,6 @@ One node on three cores of an overloaded machine gave these times, in one run wi
 - The repository operations are not in the simulator, and have not run against Amazon S3. Virtual-hosted addressing is untested.
 - Not measured: the throughput of a snapshot and a restore, the write latency beside them, and a snapshot of 70,000 shards, whose root must fit one object.
 - An independent tester's open findings are `undelete-2` to `undelete-4` in `bugs/`.
-- A restore drops an alias's `is_write_index`.
 - One node copies a whole snapshot. `ShardJobs` already divides a restore among nodes, and could do the same here.
 - A snapshot trusts the objects that it shares. `_cleanup` could list them, and make the next snapshot copy a damaged shard again.
 - A corrupt latest catalog blocks the listing of the repository. The roots have the indices, so a repair could rebuild it.

@@ -6,5 +6,5 @@ Status: fixed
 - **Promise.** A snapshot has the selected indices with their aliases (snapshots.md).
 - **How it shows.** Once any alias has a member with `is_write_index`, each snapshot gets 503 with `Cannot deserialize value of type java.lang.String[]`.
 - **Cause.** Such an alias is stored as a JSON object. `StoredSnapshot.create` parses every alias as an array by itself.
-- **Fix.** It uses `Aliases.listTargets`. A restore does not bring back `is_write_index`.
+- **Fix.** It uses `Aliases.listTargets`.
 - **Script.** `system-tests/cases/snapshots/undelete_5_write_alias_fails_every_snapshot.py`

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -65,7 +64,7 @@ public record StoredSnapshot(MetadataDelta root) {
       ClusterState state,
       SnapshotCreation creation,
       Map<ShardId, StoredCommit> commits,
-      Function<Resource, List<String>> listAliasTargets) {
+      Map<String, DetachedIndex> aliasesByTarget) {
     MetadataDelta.Builder root = MetadataDelta.newBuilder();
     root.getClusterBuilder()
         .setFeatureLevel(state.cluster().getFeatureLevel())
@@ -76,12 +75,6 @@ public record StoredSnapshot(MetadataDelta root) {
               state
                   .listResources(kind)
                   .forEach(resource -> root.addResources(resource.toBuilder().clearFollowed())));
-    }
-    Map<String, List<String>> aliasesByTarget = new HashMap<>();
-    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
-      for (String target : listAliasTargets.apply(alias)) {
-        aliasesByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(alias.getName());
-      }
     }
     List<List<IndexInfo>> targets = new ArrayList<>();
     state
@@ -113,8 +106,9 @@ public record StoredSnapshot(MetadataDelta root) {
                 .setSnapshot(creation.getName())
                 .setPosition(position)
                 .setIndexCount(indices.size())
-                .addAllAliases(
-                    aliasesByTarget.getOrDefault(ClusterState.getAccessName(index), List.of()));
+                .mergeFrom(
+                    aliasesByTarget.getOrDefault(
+                        ClusterState.getAccessName(index), DetachedIndex.getDefaultInstance()));
         StreamInfo stream = state.streams().get(index.getStream());
         if (stream != null) {
           detached.setStream(DeletedSnapshot.describeStream(stream));

@@ -115,7 +115,7 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
           "the leader has changed or restarted during the snapshot");
     }
     return new RepositoryAttempt.Result(
-        StoredSnapshot.create(last, creation, commits, Aliases::listTargets),
+        StoredSnapshot.create(last, creation, commits, Aliases.describeMemberships(last)),
         SnapshotEntry.newBuilder()
             .setClusterName(last.cluster().getName())
             .setEndMillis(System.currentTimeMillis())

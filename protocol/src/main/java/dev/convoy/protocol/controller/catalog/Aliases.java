@@ -5,6 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
@@ -19,6 +20,7 @@ import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -170,6 +172,49 @@ public final class Aliases {
         .map(UpdateAliases.Change::getAlias)
         .distinct()
         .forEach(alias -> checkOneWriteTarget(transaction.getState(), alias));
+  }
+
+  /** Returns the aliases of each stream and plain index, as the fields of a detached index. */
+  public static Map<String, DetachedIndex> describeMemberships(ClusterState state) {
+    Map<String, DetachedIndex> memberships = new HashMap<>();
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      readMembers(alias)
+          .forEach(
+              (target, flag) -> {
+                DetachedIndex.Builder membership =
+                    memberships.getOrDefault(target, DetachedIndex.getDefaultInstance()).toBuilder()
+                        .addAliases(alias.getName());
+                if (flag != null) {
+                  membership.putWriteFlags(alias.getName(), flag);
+                }
+                memberships.put(target, membership.build());
+              });
+    }
+    return memberships;
+  }
+
+  /**
+   * Adds a restored {@code target} with the {@code is_write_index} of its source. If another member
+   * has {@code true}, that one keeps the writes.
+   */
+  public static void addRestoredTarget(
+      Transaction transaction, String name, String target, @Nullable Boolean flag) {
+    Resource alias = transaction.getState().findResource(Resource.Kind.ALIAS, name);
+    boolean hasWriteTarget = alias != null && !listFlaggedTargets(alias).isEmpty();
+    addTarget(transaction, name, target);
+    if (flag != null) {
+      setWriteFlag(
+          transaction.getState(), name, target, flag && !hasWriteTarget, transaction::putResource);
+    }
+  }
+
+  /** Removes {@code target} for a merge, and passes its writes to the member {@code successor}. */
+  public static void replaceTarget(
+      Transaction transaction, String name, String target, String successor) {
+    if (target.equals(findWriteTarget(transaction.getState(), name))) {
+      setWriteFlag(transaction.getState(), name, successor, true, transaction::putResource);
+    }
+    forceTarget(transaction, name, target, false);
   }
 
   private static void checkOneWriteTarget(ClusterState state, String name) {

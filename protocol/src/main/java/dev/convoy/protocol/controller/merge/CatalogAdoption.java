@@ -13,6 +13,7 @@ import dev.convoy.protocol.controller.following.CatalogExport;
 import dev.convoy.protocol.controller.leadership.Incarnations;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.restore.IndexCopies;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.HashSet;
 import java.util.List;
@@ -98,6 +99,11 @@ public final class CatalogAdoption {
     mergeRevivedEntries(transaction, withRetained);
     // The settings and aliases of the adopted indices were skipped the first time.
     mergeChanges(transaction, source);
+    IndexCopies.removeRepeatedMembers(
+        transaction,
+        source.indices().keySet().stream()
+            .filter(uuid -> !before.indices().containsKey(uuid))
+            .toList());
     DisputedRetention.holdAdoptedIndices(transaction, before, source);
     MergedRetention.protectAdoptedTemplates(transaction, before, source);
     mergeMarks(transaction, source.cluster());

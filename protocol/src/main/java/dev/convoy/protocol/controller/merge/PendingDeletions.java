@@ -16,6 +16,7 @@ import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.lifecycle.RetentionGuard;
 import dev.convoy.protocol.controller.placement.ShardReconciler;
+import dev.convoy.protocol.controller.restore.IndexCopies;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.Comparator;
 import java.util.List;
@@ -180,6 +181,9 @@ public final class PendingDeletions {
       index.getPendingDeletionBuilder().addCheckedShards(shard.getKey().getShard());
     }
     transaction.putIndex(index.build());
+    if (isWritten) {
+      IndexCopies.removeRepeatedMembers(transaction, List.of(index.getUuid()));
+    }
   }
 
   /** Call it after a tail source of the shard {@code key} was removed, which voids its check. */

@@ -9,7 +9,6 @@ import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.FinalEnds;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Aliases;
@@ -145,9 +144,9 @@ public final class DeletedIndices {
     if (stream != null) {
       common.setStream(DeletedSnapshot.describeStream(stream));
     }
-    state.listResources(Resource.Kind.ALIAS).stream()
-        .filter(alias -> Aliases.listTargets(alias).contains(target))
-        .forEach(alias -> common.addAliases(alias.getName()));
+    common.mergeFrom(
+        Aliases.describeMemberships(state)
+            .getOrDefault(target, DetachedIndex.getDefaultInstance()));
     for (int position = 0; position < indices.size(); position++) {
       IndexInfo index = indices.get(position);
       DetachedIndex.Builder detached = common.clone().setIndex(index).setPosition(position);

@@ -16,12 +16,14 @@ import dev.convoy.protocol.controller.catalog.LocalSettings;
 import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.leadership.Incarnations;
 import dev.convoy.protocol.controller.lifecycle.IndexAges;
+import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.IndexRenames;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.state.Transaction;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.UploadPlan;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,9 +65,15 @@ public final class RestoredIndices {
       transaction.putStream(stream);
       Streams.appendWriteIndex(transaction, stream);
     }
-    first
-        .getAliasesList()
-        .forEach(alias -> Aliases.addTarget(transaction, alias, restore.getTargetName()));
+    Set<String> holders =
+        IndexCopies.listHolders(transaction.getState(), uuidsBySnapshotUuid.values());
+    for (String alias : first.getAliasesList()) {
+      if (Collections.disjoint(
+          holders, CatalogChanges.listAliasTargets(transaction.getState(), alias))) {
+        Aliases.addRestoredTarget(
+            transaction, alias, restore.getTargetName(), first.getWriteFlagsMap().get(alias));
+      }
+    }
     Indices.checkShardLimit(transaction);
   }
 

@@ -194,7 +194,8 @@ public final class Restores {
               request.getSourceCluster(),
               LocalSettings.removeOverrides(renamed.build())));
     }
-    return (request.getIncludesAliases() ? target : target.clearAliases()).build();
+    return (request.getIncludesAliases() ? target : target.clearAliases().clearWriteFlags())
+        .build();
   }
 
   static void recordCommit(Transaction transaction, RestoredCommits.Shard report) {

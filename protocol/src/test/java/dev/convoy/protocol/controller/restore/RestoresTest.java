@@ -8,6 +8,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.SnapshotCommand;
@@ -15,6 +16,7 @@ import dev.convoy.model.proto.StartRestore;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
+import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
@@ -23,8 +25,11 @@ import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Undelete and restores on the controller. The tests play the primaries and the copying nodes. */
 class RestoresTest extends TwoClusterTestCase {
@@ -244,6 +249,7 @@ class RestoresTest extends TwoClusterTestCase {
   void streamAdoptsNoSecondCopyOfAGeneration() {
     east.follow(home, "*");
     home.create("events-0");
+    addAlias(home, "all", "events-0");
     east.mirror(home);
     deleteStream(home, "events-0");
     startRestore(home, "events-0", "events-0");
@@ -251,16 +257,68 @@ class RestoresTest extends TwoClusterTestCase {
     long restoredUuid = home.getState().streams().get("events-0").getIndexUuids(0);
 
     promoteEastAndMerge();
-    // A write on east voids the deletion, so the original generation stays.
-    east.getState()
-        .shards()
-        .values()
-        .forEach(
-            shard -> east.report(shard, ShardReport.newBuilder().setWrittenAfterDeletion(true)));
-    exchangeCatalogs(east, home);
+    reportDeletionChecks(/* isWritten= */ true);
 
     assertThat(east.getState().indices().get(restoredUuid).getStream())
         .startsWith("events-0-recovered-");
+    assertThat(CatalogChanges.listAliasTargets(east.getState(), "all")).containsExactly("events-0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "orders,true,orders",
+    "archive,true,orders",
+    "orders,false,orders",
+    "archive,false,archive"
+  })
+  void mergeLeavesOneCopyInAnAlias(String restoredName, boolean isWritten, String expectedMember) {
+    east.follow(home, "*");
+    home.create("orders");
+    addMember("current", "orders", true);
+    east.mirror(home);
+    home.deleteIndex("orders");
+    storeFinalCommits(home);
+    startRestore(home, "orders", restoredName);
+    finishRestores(home);
+
+    promoteEastAndMerge();
+    reportDeletionChecks(isWritten);
+    exchangeCatalogs(east, home);
+
+    assertThat(readMembers(east, "current")).isEqualTo(Map.of(expectedMember, true));
+  }
+
+  @Test
+  void restoreKeepsTheWriteFlagUnlessAnotherMemberHasTakenIt() {
+    home.create("orders");
+    home.create("successor");
+    addMember("kept", "orders", true);
+    addMember("taken", "orders", true);
+    addMember("read-only", "orders", false);
+    home.deleteIndex("orders");
+    storeFinalCommits(home);
+    addMember("taken", "successor", true);
+    startRestore(home, "orders", "orders");
+    finishRestores(home);
+
+    assertThat(readMembers(home, "kept")).isEqualTo(Map.of("orders", true));
+    assertThat(readMembers(home, "taken")).isEqualTo(Map.of("orders", false, "successor", true));
+    assertThat(readMembers(home, "read-only")).isEqualTo(Map.of("orders", false));
+  }
+
+  @Test
+  void secondRestoreStaysOutOfTheAliasesOfTheFirst() {
+    home.create("orders");
+    addAlias(home, "all", "orders");
+    home.deleteIndex("orders");
+    storeFinalCommits(home);
+    for (String name : List.of("first", "second")) {
+      startRestore(home, "orders", name);
+      finishRestores(home);
+    }
+
+    assertThat(home.getIndex("second")).isNotNull();
+    assertThat(CatalogChanges.listAliasTargets(home.getState(), "all")).containsExactly("first");
   }
 
   @Test
@@ -284,6 +342,33 @@ class RestoresTest extends TwoClusterTestCase {
                 List.of(kept, unused, current),
                 _ -> List.<ObjectKey>of()))
         .containsExactly(unused);
+  }
+
+  /** A write on east voids the deletion, so the original index stays. */
+  private void reportDeletionChecks(boolean isWritten) {
+    east.getState()
+        .shards()
+        .values()
+        .forEach(
+            shard ->
+                east.report(shard, ShardReport.newBuilder().setWrittenAfterDeletion(isWritten)));
+    east.advance(Duration.ofSeconds(1));
+    exchangeCatalogs(east, home);
+  }
+
+  private void addMember(String alias, String target, boolean isWriteIndex) {
+    Command.Builder command = Command.newBuilder();
+    command
+        .getUpdateAliasesBuilder()
+        .addChangesBuilder()
+        .setAlias(alias)
+        .setTarget(target)
+        .setIsWriteIndex(isWriteIndex);
+    home.execute(command);
+  }
+
+  private static Map<String, Boolean> readMembers(ControllerFixture cluster, String alias) {
+    return Aliases.readMembers(cluster.getState().findResource(Resource.Kind.ALIAS, alias));
   }
 
   private static void deleteNewIndex(ControllerFixture cluster, String name) {

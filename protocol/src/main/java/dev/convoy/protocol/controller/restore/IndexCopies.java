@@ -1,0 +1,81 @@
+package dev.convoy.protocol.controller.restore;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.catalog.Aliases;
+import dev.convoy.protocol.controller.settings.Names;
+import dev.convoy.protocol.controller.state.Transaction;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * An index and the indices that were restored from it. They have the same documents, so only a
+ * user's request puts two of them into one alias.
+ */
+public final class IndexCopies {
+  /** The copy that stays in an alias is the first. */
+  private static final Comparator<IndexInfo> PRECEDENCE =
+      Comparator.comparing(
+              (IndexInfo index) -> Names.isRecoveredName(ClusterState.getAccessName(index)))
+          .thenComparingInt(IndexInfo::getFormerUuidsCount)
+          .thenComparingLong(IndexInfo::getUuid);
+
+  private IndexCopies() {}
+
+  /**
+   * Leaves each alias one copy of the indices that a merge has adopted or spared from a deletion. A
+   * copy whose deletion is pending displaces no other, since it may yet disappear. The removal is
+   * not recorded as a change: two leaders that each removed another copy would otherwise merge to
+   * an alias without any.
+   */
+  public static void removeRepeatedMembers(Transaction transaction, Collection<Long> uuids) {
+    streamCopies(transaction.getState(), uuids)
+        .filter(index -> !index.hasPendingDeletion())
+        .sorted(PRECEDENCE)
+        .collect(
+            Collectors.groupingBy(
+                ClusterState::getSourceUuid,
+                TreeMap::new,
+                Collectors.mapping(ClusterState::getAccessName, Collectors.toList())))
+        .values()
+        .stream()
+        .filter(holders -> holders.size() > 1)
+        .distinct()
+        .forEach(holders -> keepFirstHolder(transaction, holders));
+  }
+
+  /** Returns the streams and plain indices that have a copy of one of the indices. */
+  static Set<String> listHolders(ClusterState state, Collection<Long> uuids) {
+    return streamCopies(state, uuids).map(ClusterState::getAccessName).collect(Collectors.toSet());
+  }
+
+  private static void keepFirstHolder(Transaction transaction, List<String> holders) {
+    for (Resource alias : transaction.getState().listResources(Resource.Kind.ALIAS)) {
+      List<String> members =
+          holders.stream().distinct().filter(Aliases.listTargets(alias)::contains).toList();
+      members.stream()
+          .skip(1)
+          .forEach(
+              member ->
+                  Aliases.replaceTarget(transaction, alias.getName(), member, members.getFirst()));
+    }
+  }
+
+  private static Stream<IndexInfo> streamCopies(ClusterState state, Collection<Long> uuids) {
+    Set<Long> sourceUuids =
+        uuids.stream()
+            .flatMap(uuid -> Stream.ofNullable(state.findIndex(uuid)))
+            .map(ClusterState::getSourceUuid)
+            .collect(Collectors.toSet());
+    return sourceUuids.isEmpty()
+        ? Stream.empty()
+        : state.indicesByName().values().stream()
+            .filter(index -> sourceUuids.contains(ClusterState.getSourceUuid(index)));
+  }
+}
