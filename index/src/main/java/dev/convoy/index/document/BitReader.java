@@ -1,7 +1,6 @@
 package dev.convoy.index.document;
 
 import java.util.Arrays;
-import org.apache.lucene.util.BitUtil;
 
 /** Reads what {@link BitWriter} wrote. */
 public final class BitReader {
@@ -49,13 +48,8 @@ public final class BitReader {
     // Up to here a field lies in one word, and that word in the array.
     long wordBits = (source.length - (long) Long.BYTES) * Byte.SIZE - position;
     int fastCount = width > BitWriter.MAX_WIDTH ? 0 : Math.clamp(wordBits / width, 0, count);
-    long mask = (1L << width) - 1;
-    long next = position;
-    for (int index = 0; index < fastCount; index++, next += width) {
-      target[index] =
-          base
-              + (((long) BitUtil.VH_LE_LONG.get(source, (int) (next >>> 3)) >>> (next & 7)) & mask);
-    }
+    BitUnpacker.unpackValues(source, position, width, base, target, 0, fastCount);
+    long next = position + (long) fastCount * width;
     for (int index = fastCount; index < count; index++, next += width) {
       target[index] = base + readBitsAt(next, width);
     }

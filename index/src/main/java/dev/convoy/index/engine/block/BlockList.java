@@ -4,6 +4,8 @@ import dev.convoy.index.rows.IntegerColumn;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.internal.hppc.LongArrayList;
 
@@ -18,6 +20,14 @@ public record BlockList(BlockFile file, int blockCount, IntegerColumn offsets) {
   /** Reads and verifies a block, bypassing the cache. */
   public ByteReader readBlock(int index) {
     return file.readBlock(getOffset(index), offsets.getValue(index + 1));
+  }
+
+  /** Reads and verifies up to {@code maxCount} blocks from {@code first} on, in one read. */
+  public List<ByteReader> readBlocks(int first, int maxCount) {
+    int count = Math.min(maxCount, blockCount - Objects.checkIndex(first, blockCount));
+    long[] boundaries = new long[count + 1];
+    Arrays.setAll(boundaries, index -> offsets.getValue(first + index));
+    return file.readBlocks(boundaries);
   }
 
   long getOffset(int index) {

@@ -88,9 +88,9 @@ final class NarrowArray {
     }
 
     @Override
-    public void copyTo(long[] target, int offset, int count) {
+    public void copyRange(int from, int count, long[] target, int offset) {
       for (int index = 0; index < count; index++) {
-        target[offset + index] = get(index);
+        target[offset + index] = get(from + index);
       }
     }
 

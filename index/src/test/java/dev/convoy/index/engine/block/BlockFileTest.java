@@ -3,6 +3,7 @@ package dev.convoy.index.engine.block;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.index.engine.column.ArrayAssertions;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.UnsupportedFormatException;
@@ -87,6 +88,34 @@ final class BlockFileTest {
     }
   }
 
+  @Test
+  void scanReadsManyBlocksAtOnce() throws IOException {
+    long[] values = new SplittableRandom(1).longs(200_000, 0, 1000).toArray();
+    assertRoundTrip(values, 0);
+    try (var file = new BlockFile(directory.resolve("array"), List.of(KNOWN))) {
+      BlockArray.read(file, file.readHeader(KNOWN, "")).copyTo(values, 0, values.length);
+      assertThat(file.getReadCount()).isLessThan(20);
+    }
+  }
+
+  @Test
+  void scanReportsDamageInEveryBlock() throws IOException {
+    long[] values = new SplittableRandom(1).longs(20 * BlockArray.BLOCK_SIZE, 0, 256).toArray();
+    assertRoundTrip(values, 0);
+    Path path = directory.resolve("array");
+    byte[] intact = Files.readAllBytes(path);
+    for (int offset = 0; offset < values.length; offset += 499) {
+      byte[] damaged = intact.clone();
+      damaged[offset] ^= 1;
+      Files.write(path, damaged);
+      try (var file = new BlockFile(path, List.of(KNOWN))) {
+        BlockArray array = BlockArray.read(file, file.readHeader(KNOWN, ""));
+        assertThatThrownBy(() -> array.copyTo(new long[values.length], 0, values.length))
+            .isInstanceOf(CorruptDataException.class);
+      }
+    }
+  }
+
   private Path writeSections(SectionType... types) throws IOException {
     Path path = directory.resolve("sections");
     try (var output = new BlockFileWriter(path)) {
@@ -116,6 +145,7 @@ final class BlockFileTest {
     }
     try (var file = new BlockFile(path, List.of(KNOWN))) {
       BlockArray array = BlockArray.read(file, file.readHeader(KNOWN, ""));
+      ArrayAssertions.assertScannerReturns(array, expected);
       long[] actual = new long[count];
       array.copyTo(actual, 0, count);
       assertThat(actual).isEqualTo(expected);

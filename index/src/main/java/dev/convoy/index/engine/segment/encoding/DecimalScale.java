@@ -54,6 +54,13 @@ public record DecimalScale(double divisor, boolean isFloat) {
             : Double.doubleToRawLongBits(magnitude));
   }
 
+  /** Replaces the codes between the indexes {@code from} and {@code to} by their values. */
+  public void decodeValues(long[] codes, int from, int to) {
+    for (int index = from; index < to; index++) {
+      codes[index] = decodeValue(codes[index]);
+    }
+  }
+
   private boolean tryEncode(long[] values, int count, long[] codes) {
     for (int index = 0; index < count; index++) {
       long sign = values[index] >> (Long.SIZE - 1);

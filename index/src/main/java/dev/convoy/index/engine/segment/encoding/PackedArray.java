@@ -1,11 +1,14 @@
 package dev.convoy.index.engine.segment.encoding;
 
+import dev.convoy.index.document.BitUnpacker;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Objects;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,26 +104,16 @@ public record PackedArray(
   @Override
   public long get(int index) {
     SegmentInput.Cursor cursor = input.openCursor();
-    int location = readLocation(cursor, index);
-    long base = readBase(cursor, index);
-    int indexInBlock = index & (BLOCK_SIZE - 1);
-    long value =
-        (hasLines ? computeBase(base, location, indexInBlock) : base)
-            + readDifference(cursor, location, indexInBlock);
+    long value = readCode(cursor, cursor, index);
     return scale == null ? value : scale.decodeValue(value);
   }
 
   @Override
-  public void copyTo(long[] target, int offset, int count) {
+  public void copyRange(int from, int count, long[] target, int offset) {
     SegmentInput.Cursor headers = input.openCursor();
     SegmentInput.Cursor data = input.openCursor();
-    for (int from = 0; from < count; from += BLOCK_SIZE) {
-      long base = readBase(headers, from);
-      int location = readLocation(headers, from);
-      for (int index = 0; index < Math.min(BLOCK_SIZE, count - from); index++) {
-        target[offset + from + index] =
-            computeBase(base, location, index) + readDifference(data, location, index);
-      }
+    for (int index = 0; index < count; index++) {
+      target[offset + index] = readCode(headers, data, from + index);
     }
     decodeValues(target, offset, offset + count);
   }
@@ -153,14 +146,172 @@ public record PackedArray(
     SegmentInput.Cursor headers = input.openCursor();
     SegmentInput.Cursor data = input.openCursor();
     for (int index = 0; index < count; index++) {
-      long base = readBase(headers, indexes[index]);
-      int location = readLocation(headers, indexes[index]);
-      int indexInBlock = indexes[index] & (BLOCK_SIZE - 1);
-      target[index] =
-          (hasLines ? computeBase(base, location, indexInBlock) : base)
-              + readDifference(data, location, indexInBlock);
+      target[index] = readCode(headers, data, indexes[index]);
     }
     decodeValues(target, 0, count);
+  }
+
+  @Override
+  public LongArray openScanner() {
+    return new Scanner();
+  }
+
+  /** Reads each block's header once, and unpacks its values in a loop without calls. */
+  private final class Scanner implements LongArray {
+    /** Fewer values are read one by one. */
+    private static final int MIN_SCAN_COUNT = 32;
+
+    /** So are values with a larger mean distance. */
+    private static final int MAX_SCAN_STEP = 256;
+
+    /** This many single reads of a block cost as much as decoding it. */
+    private static final int MIN_MISS_COUNT = 6;
+
+    private final SegmentInput.Cursor headers = input.openCursor();
+    private final SegmentInput.Cursor data = input.openCursor();
+    private final SegmentInput.Window window = input.new Window();
+    private long[] decoded = LongsRef.EMPTY_LONGS;
+    private int decodedBlock = -1;
+    private int missedBlock = -1;
+    private int missCount;
+
+    // The block that openBlock selected.
+    private long base;
+    private long rise;
+    private int width;
+    private int byteOffset;
+
+    @Override
+    public long get(int index) {
+      int block = index >>> BLOCK_SHIFT;
+      if (block != decodedBlock) {
+        missCount = block == missedBlock ? missCount + 1 : 1;
+        missedBlock = block;
+        if (missCount < MIN_MISS_COUNT) {
+          long code = readCode(headers, data, index);
+          return scale == null ? code : scale.decodeValue(code);
+        }
+        decodeBlock(block);
+      }
+      return decoded[index & (BLOCK_SIZE - 1)];
+    }
+
+    @Override
+    public void gather(int[] indexes, int count, long[] target) {
+      if (count < MIN_SCAN_COUNT || !isDenseAndAscending(indexes, count)) {
+        PackedArray.this.gather(indexes, count, target);
+      } else if (indexes[count - 1] - indexes[0] == count - 1) {
+        copyRange(indexes[0], count, target, 0);
+      } else {
+        for (int index = 0; index < count; ) {
+          index = gatherBlock(indexes, index, count, target);
+        }
+        decodeValues(target, 0, count);
+      }
+    }
+
+    @Override
+    public void copyRange(int from, int count, long[] target, int offset) {
+      if (count < MIN_SCAN_COUNT) {
+        PackedArray.this.copyRange(from, count, target, offset);
+        return;
+      }
+      for (int copied = 0; copied < count; ) {
+        int length = Math.min(count - copied, BLOCK_SIZE - ((from + copied) & (BLOCK_SIZE - 1)));
+        unpackCodes(from + copied, length, target, offset + copied);
+        copied += length;
+      }
+      decodeValues(target, offset, offset + count);
+    }
+
+    @Override
+    public void copyRange(int from, int count, int[] target) {
+      if (count < MIN_SCAN_COUNT) {
+        PackedArray.this.copyRange(from, count, target);
+        return;
+      }
+      for (int copied = 0; copied < count; ) {
+        int start = (from + copied) & (BLOCK_SIZE - 1);
+        int length = Math.min(count - copied, BLOCK_SIZE - start);
+        decodeBlock((from + copied) >>> BLOCK_SHIFT);
+        long[] values = decoded;
+        for (int index = 0; index < length; index++) {
+          target[copied + index] = (int) values[start + index];
+        }
+        copied += length;
+      }
+    }
+
+    private static boolean isDenseAndAscending(int[] indexes, int count) {
+      int gapSigns = 0;
+      for (int index = 1; index < count; index++) {
+        gapSigns |= indexes[index] - indexes[index - 1] - 1;
+      }
+      return gapSigns >= 0 && (indexes[count - 1] - indexes[0]) / count <= MAX_SCAN_STEP;
+    }
+
+    /** Returns the first position in {@code indexes} after the block of position {@code from}. */
+    private int gatherBlock(int[] indexes, int from, int count, long[] target) {
+      int first = indexes[from] & -BLOCK_SIZE;
+      openBlock(first >>> BLOCK_SHIFT);
+      byte[] bytes = window.getBytes();
+      long mask = width == 0 ? 0 : -1L >>> -width;
+      int index = from;
+      for (; index < count && indexes[index] - first < BLOCK_SIZE; index++) {
+        int indexInBlock = indexes[index] - first;
+        int bit = indexInBlock * width;
+        long word = (long) BitUtil.VH_LE_LONG.get(bytes, byteOffset + (bit >>> 3));
+        target[index] =
+            base + ((rise * indexInBlock) >> BLOCK_SHIFT) + ((word >>> (bit & 7)) & mask);
+      }
+      return index;
+    }
+
+    /** The elements after the array's end get no defined value. */
+    private void decodeBlock(int block) {
+      if (block != decodedBlock) {
+        decoded = ArrayUtil.growNoCopy(decoded, BLOCK_SIZE);
+        unpackCodes(block << BLOCK_SHIFT, BLOCK_SIZE, decoded, 0);
+        decodeValues(decoded, 0, BLOCK_SIZE);
+        decodedBlock = block;
+      }
+    }
+
+    /** The {@code count} elements must be in one block. */
+    private void unpackCodes(int from, int count, long[] target, int offset) {
+      openBlock(from >>> BLOCK_SHIFT);
+      int start = from & (BLOCK_SIZE - 1);
+      long position = (long) byteOffset * Byte.SIZE + (long) start * width;
+      BitUnpacker.unpackValues(window.getBytes(), position, width, base, target, offset, count);
+      if (rise != 0) {
+        long step = rise;
+        long height = step * start;
+        for (int index = offset; index < offset + count; index++, height += step) {
+          target[index] += height >> BLOCK_SHIFT;
+        }
+      }
+    }
+
+    private void openBlock(int block) {
+      long header = readBase(headers, block << BLOCK_SHIFT);
+      int location = readLocation(headers, block << BLOCK_SHIFT);
+      boolean hasLine = (location & HAS_LINE) != 0;
+      base = hasLine ? header >> RISE_BITS : header;
+      rise = hasLine ? header & ((1L << RISE_BITS) - 1) : 0;
+      width = (location & WIDTH_MASK) == WIDTH_MASK ? Long.SIZE : location & WIDTH_MASK;
+      byteOffset =
+          window.loadRange(
+              dataOffset + (location >>> OFFSET_SHIFT) * Long.BYTES,
+              width * BLOCK_SIZE / Byte.SIZE + Long.BYTES);
+    }
+  }
+
+  private long readCode(SegmentInput.Cursor headers, SegmentInput.Cursor data, int index) {
+    int location = readLocation(headers, index);
+    long base = readBase(headers, index);
+    int indexInBlock = index & (BLOCK_SIZE - 1);
+    return (hasLines ? computeBase(base, location, indexInBlock) : base)
+        + readDifference(data, location, indexInBlock);
   }
 
   /** Returns the last of {@code count} ascending elements that is below {@code key}, or 0. */
@@ -190,8 +341,8 @@ public record PackedArray(
   }
 
   private void decodeValues(long[] values, int from, int to) {
-    for (int index = from; scale != null && index < to; index++) {
-      values[index] = scale.decodeValue(values[index]);
+    if (scale != null) {
+      scale.decodeValues(values, from, to);
     }
   }
 

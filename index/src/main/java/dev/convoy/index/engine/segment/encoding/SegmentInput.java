@@ -73,6 +73,47 @@ public final class SegmentInput implements Closeable {
     }
   }
 
+  /** A verified copy of adjacent blocks that bypasses the cache. Not thread-safe. */
+  final class Window {
+    private static final int MAX_BYTES = 16 * BLOCK_BYTES;
+
+    private byte[] bytes = NO_BLOCK;
+    private int start;
+    private int end;
+
+    byte[] getBytes() {
+      return bytes;
+    }
+
+    /**
+     * Returns the index of {@code offset} in {@link #getBytes}. Reads further ahead in a scan.
+     * Bytes after the body have no defined value.
+     */
+    int loadRange(int offset, int length) {
+      if (offset < start || offset > end - length) {
+        checkFormat(offset >= 0 && offset <= bodyLength, "an offset is outside the file");
+        int newStart = offset & -BLOCK_BYTES;
+        int readAheadBytes =
+            offset >= start && offset <= end + BLOCK_BYTES
+                ? Math.min(MAX_BYTES, 2 * (end - start))
+                : 0;
+        int byteCount =
+            Math.max(readAheadBytes, (offset + length - newStart + BLOCK_BYTES - 1) & -BLOCK_BYTES);
+        if (bytes.length < byteCount) {
+          bytes = new byte[byteCount];
+        }
+        end = start;
+        for (int next = newStart; next < Math.min(bodyLength, newStart + byteCount); ) {
+          readBlock(next >>> BLOCK_SHIFT, bytes, next - newStart);
+          next += BLOCK_BYTES;
+        }
+        start = newStart;
+        end = newStart + byteCount;
+      }
+      return offset - start;
+    }
+  }
+
   public SegmentInput(Path path) throws IOException {
     this(path, /* isShared= */ true);
   }

@@ -2,6 +2,7 @@ package dev.convoy.index.engine.segment.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.index.engine.column.ArrayAssertions;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
@@ -97,6 +98,7 @@ class PackedArrayTest {
     return verifyArray(
         values,
         array -> {
+          ArrayAssertions.assertScannerReturns(array, values);
           long[] copy = new long[count];
           array.copyTo(copy, 0, count);
           assertThat(copy).isEqualTo(values);
