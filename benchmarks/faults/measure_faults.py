@@ -28,10 +28,11 @@ from collections.abc import Callable
 from typing import Any
 
 from cluster import Cluster, FSYNC_HANG, create_streams, start_cluster
+from history import create_history
 from http_client import Json, get_time, log_message, wait_until
 from load import Load
 from node_faults import block_coordinator_link, block_one_direction, delay_fsync, isolate_zone, pause_node, restart_node, restart_nodes_in_turn, stop_two_controllers
-from region_faults import isolate_region, roll_streams_over, run_rollovers, stop_region, stop_store, switch_over
+from region_faults import isolate_region, run_rollovers, stop_region, stop_store, switch_over
 from report import SLOW_SECONDS, format_table, summarize_requests
 from run import Run
 from soak import run_soak
@@ -106,12 +107,8 @@ async def measure_faults(options: argparse.Namespace, faults: list[tuple[str, Fa
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     async with start_cluster(options.nodes, options.directory) as cluster:
         await create_streams(cluster, options.streams)
+        await create_history(cluster, options.streams, options.generations)
         load = Load(cluster, options.streams, min(48, options.streams), options.rate, options.rate)
-        for generation in range(1, options.generations):
-            run = Run(cluster, load)
-            await roll_streams_over(run)
-            await asyncio.sleep(0.5)
-            log_message("generation", generation + 1, run.notes, load.violations[:2])
         await asyncio.sleep(options.warm_up)
         for name, (function, *arguments) in faults:
             if load.write_region != "home":
