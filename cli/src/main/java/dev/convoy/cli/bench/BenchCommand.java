@@ -8,6 +8,7 @@ import dev.convoy.cli.bench.load.LoadClient;
 import dev.convoy.cli.bench.load.Region;
 import dev.convoy.cli.bench.load.Topology;
 import dev.convoy.cli.local.ClusterSecurity;
+import dev.convoy.cli.local.Installation;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -49,6 +50,12 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Systems to start and measure in turn: convoy, opensearch-{document|segment}[-compressed], or all.")
   List<String> systems = List.of("convoy");
+
+  @Option(
+      names = "--checkout",
+      description =
+          "A built checkout or release whose nodes stand for convoy. Repeat to alternate several.")
+  List<Path> checkouts = new ArrayList<>();
 
   @Option(
       names = "--runs",
@@ -102,13 +109,27 @@ public final class BenchCommand implements Callable<Integer> {
     long wrongAnswerCount = 0;
     for (int run = 0; run < runCount; run++, load.seed++) {
       for (String system : selectedSystems) {
-        ObjectNode report =
-            measureSystem(system).put("system", regionUrls.isEmpty() ? system : "external");
-        System.out.println(report);
-        wrongAnswerCount += report.path("wrong_answers").asLong();
+        if (checkouts.isEmpty() || !system.equals("convoy")) {
+          wrongAnswerCount += printRun(system, null);
+          continue;
+        }
+        for (Path checkout : checkouts) {
+          wrongAnswerCount += printRun(system, checkout);
+        }
       }
     }
     return wrongAnswerCount == 0 ? 0 : 1;
+  }
+
+  /** Returns the number of wrong answers. */
+  private long printRun(String system, @Nullable Path checkout) throws IOException {
+    ObjectNode report =
+        measureSystem(system, checkout).put("system", regionUrls.isEmpty() ? system : "external");
+    if (checkout != null) {
+      report.put("checkout", checkout.toString());
+    }
+    System.out.println(report);
+    return report.path("wrong_answers").asLong();
   }
 
   private void validateOptions(List<String> selectedSystems) {
@@ -122,6 +143,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (!regionUrls.isEmpty() && runCount * selectedSystems.size() > 1) {
       throw new IllegalArgumentException("--url allows only one run of one system");
     }
+    if (!regionUrls.isEmpty() && (load.measuresSteadyState || !checkouts.isEmpty())) {
+      throw new IllegalArgumentException("--steady-state and --checkout do not allow --url");
+    }
+    checkouts.forEach(Installation::findClassPath);
     if ((isSecured || load.killsNode || load.restartsCold)
         && !(regionUrls.isEmpty() && selectedSystems.equals(List.of("convoy")))) {
       throw new IllegalArgumentException(
@@ -134,13 +159,13 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private ObjectNode measureSystem(String system) throws IOException {
+  private ObjectNode measureSystem(String system, @Nullable Path checkout) throws IOException {
     var launch =
         new LaunchOptions(
             parentDirectory, regionCount, nodesPerRegion, nodeJvmOptions, retainsFiles, isSecured);
     // One thread handles about 14,000 searches/s, and its queueing delay would count as latency.
     int readThreadCount = Math.clamp(load.getSearchesPerSecond() / 2000, 1, 12);
-    try (Deployment deployment = startDeployment(system, launch);
+    try (Deployment deployment = startDeployment(system, checkout, launch);
         var writeClient = createClient(2, deployment);
         var readClient = createClient(readThreadCount, deployment)) {
       return new BenchmarkRun(
@@ -162,7 +187,8 @@ public final class BenchCommand implements Callable<Integer> {
     return new LoadClient(threadCount, authorizedHeaders, security.getCaCertificate());
   }
 
-  private Deployment startDeployment(String system, LaunchOptions launch) throws IOException {
+  private Deployment startDeployment(String system, @Nullable Path checkout, LaunchOptions launch)
+      throws IOException {
     if (!regionUrls.isEmpty()) {
       var topology =
           new Topology(
@@ -173,7 +199,7 @@ public final class BenchCommand implements Callable<Integer> {
       return () -> topology;
     }
     return system.equals("convoy")
-        ? new ConvoyDeployment(launch)
+        ? new ConvoyDeployment(launch, checkout)
         : new OpenSearchDeployment(
             launch, openSearchHome, system.contains("segment"), system.contains("compressed"));
   }

@@ -2,6 +2,7 @@ package dev.convoy.cli.bench;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.convoy.cli.bench.DeferredWork.Cost;
 import dev.convoy.cli.bench.deployment.Deployment;
 import dev.convoy.cli.bench.deployment.Deployment.NetworkCounters;
 import dev.convoy.cli.bench.deployment.Deployment.ProcessClass;
@@ -30,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,10 +39,10 @@ import tools.jackson.databind.node.ObjectNode;
 final class BenchmarkRun {
   static final long PROGRESS_INTERVAL_NANOS = SECONDS.toNanos(5);
   private static final String KILLED_NODE = "east-1";
+  private static final int IDLE_SECONDS = 6;
 
   private final LoadOptions options;
   private final Deployment deployment;
-  private final int copiesPerRegion;
   private final Workload workload;
   private final ResourceProbes resources;
   private final StreamAdministration streams;
@@ -50,6 +52,7 @@ final class BenchmarkRun {
   private final @Nullable PausedFollower pausedFollower;
   private final NodeSelector selector = new NodeSelector(System::nanoTime);
   private final RunReport report = new RunReport();
+  private final DeferredWork work;
   private long sealedEventCount;
 
   private record Rollover(long failureCount, double durationMillis) {}
@@ -63,12 +66,12 @@ final class BenchmarkRun {
       LoadClient readClient) {
     this.options = options;
     this.deployment = deployment;
-    this.copiesPerRegion = copiesPerRegion;
     workload = options.createWorkload();
     Topology topology = deployment.getTopology();
     var searchClient = new SearchClient(readClient, topology, workload, selector);
     resources = new ResourceProbes(deployment);
     streams = new StreamAdministration(writeClient, topology, workload);
+    work = new DeferredWork(streams, resources, copiesPerRegion, report);
     probes = new VisibilityProbes(searchClient);
     writes =
         new WriteLoad(
@@ -85,25 +88,8 @@ final class BenchmarkRun {
         .put("seed", options.seed)
         .put("offered_events_per_second", options.eventsPerSecond);
     preloadStreams();
-    Usage measured = runMixedLoad();
-    report.putUsage(measured);
-    System.err.println("Waiting for every region to count the acknowledged events");
+    long wrongCountCount = options.measuresSteadyState ? runSteadyState() : runSingleLoad();
     var oracle = new Oracle(workload, writes.getGeneratedEventCount());
-    long wrongCountCount = streams.waitUntilCountsMatch(oracle, writes);
-    // A region that still lags may answer with the staleness that it reports.
-    if (wrongCountCount == 0) {
-      searches.markConverged();
-    }
-    if (pausedFollower != null) {
-      report.json.put("compared_copies", pausedFollower.compareDigests());
-      wrongCountCount += pausedFollower.getWrongAnswerCount();
-    }
-    if (options.searchOnlySeconds > 0) {
-      runSearchOnlyLoad(measured);
-    }
-    if (!deployment.listProcesses().isEmpty()) {
-      measureDeferredWork(measured);
-    }
     System.err.println("Checking " + searches.getAnswerCount() + " search responses");
     var wrongAnswers = new FailureCounter("wrong answer");
     oracle.checkObservations(
@@ -126,15 +112,105 @@ final class BenchmarkRun {
         .put("wrong_answers", wrongAnswers.getCount() + wrongCountCount);
   }
 
+  /** Returns the number of wrong counts. */
+  private long runSingleLoad() throws IOException {
+    Usage measured = runMixedLoad(options.warmupSeconds, !options.omitsRollover);
+    long wrongCountCount = checkCounts();
+    // A region that still lags may answer with the staleness that it reports.
+    if (wrongCountCount == 0) {
+      searches.markConverged();
+    }
+    if (pausedFollower != null) {
+      report.json.put("compared_copies", pausedFollower.compareDigests());
+      wrongCountCount += pausedFollower.getWrongAnswerCount();
+    }
+    if (options.searchOnlySeconds > 0) {
+      runSearchOnlyLoad(measured, /* idleCores= */ 0);
+    }
+    if (!deployment.listProcesses().isEmpty()) {
+      measureDeferredWork(measured);
+    }
+    return wrongCountCount;
+  }
+
   private void measureDeferredWork(Usage measured) {
-    var work = new DeferredWork(streams, resources, copiesPerRegion, report);
     double eventCount = (double) writes.getAcknowledgedEventCount();
-    double cpuMicros =
-        work.measureFlush(eventCount)
-            + work.measureSealing(eventCount, eventCount - sealedEventCount);
+    double flushMicros = work.measureFlush().cpuMicros() / eventCount;
+    work.reportDisk("", eventCount);
+    work.measureRollover();
+    double sealMicros = work.measureSealing().cpuMicros() / (eventCount - sealedEventCount);
+    work.reportDisk("sealed_", eventCount);
+    report.putFigure("final_flush_cpu_us_per_event", flushMicros);
+    report.putFigure("seal_cpu_us_per_event", sealMicros);
     report.putFigure(
         "total_cpu_us_per_event",
-        measured.getSystemCpuMicros() / measured.eventCount() + cpuMicros);
+        measured.getSystemCpuMicros() / measured.eventCount() + flushMicros + sealMicros);
+  }
+
+  /**
+   * Runs three generations to their seal: a warm-up, the measured one, and a nearly empty one whose
+   * cost is the fixed part. The counts come last, because they search the home region.
+   */
+  private long runSteadyState() throws IOException {
+    runWarmupLoad();
+    work.measureRollover();
+    work.measureFlush();
+    work.measureSealing();
+
+    Usage start = readUsage();
+    double startCompilerMicros = resources.readCompilerMicros();
+    Usage measured = runMixedLoad(0, /* rollsOver= */ false);
+    Usage load = readUsage(NetworkCounters.UNKNOWN).subtract(start);
+    Cost flush = work.measureRollover().add(work.measureFlush());
+    Cost idle = work.measureIdleTime(IDLE_SECONDS);
+    if (options.searchOnlySeconds > 0) {
+      runSearchOnlyLoad(measured, idle.cpuMicros() / 1e6 / idle.seconds());
+    }
+    Cost seal = work.measureSealing();
+    Usage generation = readUsage().subtract(start);
+    report.putFigure(
+        "jit_cpu_us_per_event",
+        (resources.readCompilerMicros() - startCompilerMicros) / load.eventCount());
+    work.reportDisk("sealed_", (double) writes.getAcknowledgedEventCount());
+
+    System.err.println("Measuring the fixed cost of a generation");
+    long previousCount = writes.getAcknowledgedEventCount();
+    Cost small =
+        work.measureAction(() -> preloadBulks(options.getSmallGenerationBulkCount()))
+            .add(work.measureRollover())
+            .add(work.measureFlush())
+            .add(work.measureSealing());
+    Usage beforeIdle = readUsage(NetworkCounters.UNKNOWN);
+    work.measureIdleTime(IDLE_SECONDS);
+    Usage idleUsage = readUsage(NetworkCounters.UNKNOWN).subtract(beforeIdle);
+    var finalIdle = new Cost(idleUsage.getSystemCpuMicros(), idleUsage.seconds());
+
+    double flushMicros = flush.subtractIdleMicros(finalIdle);
+    double sealMicros = seal.subtractIdleMicros(finalIdle);
+    GenerationCosts costs =
+        GenerationCosts.fitLine(
+            new GenerationCosts.Sample(
+                load.eventCount(), load.getSystemCpuMicros() + flushMicros + sealMicros),
+            new GenerationCosts.Sample(
+                (double) (writes.getAcknowledgedEventCount() - previousCount),
+                small.subtractIdleMicros(finalIdle)));
+    report.putFigure("final_flush_cpu_us_per_event", flushMicros / load.eventCount());
+    report.putFigure("seal_cpu_us_per_event", sealMicros / load.eventCount());
+    report.putFigure("generation_cpu_ms", costs.fixedMicros() / 1e3 / options.streamCount);
+    report.putFigure(
+        "steady_cpu_us_per_event", costs.computeMicrosPerEvent(3600.0 * options.eventsPerSecond));
+    report.putFigure(
+        "generation_cross_zone_bytes_per_event", generation.crossZoneBytes() / load.eventCount());
+    report.putFigure(
+        "idle_millicores_per_node",
+        idleUsage.nodeCpuMicros() / 1e3 / idleUsage.seconds() / (double) resources.countNodes());
+    return checkCounts();
+  }
+
+  private long checkCounts() {
+    System.err.println("Waiting for every region to count the acknowledged events");
+    return streams.waitUntilCountsMatch(
+        new Oracle(workload, writes.getGeneratedEventCount()), writes);
   }
 
   private long countAnswers(Predicate<SearchAnswer> condition) {
@@ -197,33 +273,61 @@ final class BenchmarkRun {
     }
   }
 
-  private Usage runMixedLoad() throws IOException {
+  /** Runs the warm-up by itself, with a rollover at the full rate. */
+  private void runWarmupLoad() {
+    long durationNanos = SECONDS.toNanos(options.warmupSeconds);
+    long startNanos = System.nanoTime();
+    long endNanos = startNanos + durationNanos;
+    CompletableFuture<?> tasks =
+        CompletableFuture.allOf(
+            startThread(() -> runBulkSchedule(startNanos, durationNanos / 3, endNanos)),
+            startThread(() -> runSearchSchedule(null, startNanos, durationNanos / 3, endNanos)),
+            startThread(() -> rollOverAt(startNanos + durationNanos / 2)));
+    monitorUntil(endNanos, false);
+    tasks.join();
+    finishUnmeasuredIntervals();
+  }
+
+  private void finishUnmeasuredIntervals() {
+    Stream.of(
+            writes.getLatency(),
+            searches.getLatency(),
+            searches.getSendDelay(),
+            searches.getStaleness())
+        .forEach(recorder -> recorder.finishInterval(false));
+  }
+
+  private long runBulkSchedule(long startNanos, long rampNanos, long endNanos) {
+    double bulksPerSecond = (double) options.eventsPerSecond / options.bulkSize;
+    return RequestScheduler.runSchedule(
+        writes::prepareBulk,
+        new Schedule(bulksPerSecond, startNanos, rampNanos, endNanos),
+        Math.clamp((long) bulksPerSecond, 16, 1024));
+  }
+
+  private Usage runMixedLoad(int warmupSeconds, boolean rollsOver) throws IOException {
     if (options.startTime != null) {
       RequestScheduler.sleepUntil(
           System.nanoTime() + Duration.between(Instant.now(), options.startTime).toNanos());
     }
     if (options.recordingDirectory != null) {
       resources.scheduleRecordings(
-          options.recordingDirectory, options.warmupSeconds, options.measuredSeconds);
+          options.recordingDirectory, warmupSeconds, options.measuredSeconds);
     }
     long durationNanos = SECONDS.toNanos(options.measuredSeconds);
     long warmupStartNanos = System.nanoTime();
-    long startNanos = warmupStartNanos + SECONDS.toNanos(options.warmupSeconds);
+    long startNanos = warmupStartNanos + SECONDS.toNanos(warmupSeconds);
     long endNanos = startNanos + durationNanos;
     // Cold JVMs at the full rate would build a backlog that lasts into the measured run.
     long rampNanos = (startNanos - warmupStartNanos) / 2;
-    double bulksPerSecond = (double) options.eventsPerSecond / options.bulkSize;
     CompletableFuture<Long> unsentBulks =
-        startThread(
-            () ->
-                RequestScheduler.runSchedule(
-                    writes::prepareBulk,
-                    new Schedule(bulksPerSecond, warmupStartNanos, rampNanos, endNanos),
-                    Math.clamp((long) bulksPerSecond, 16, 1024)));
+        startThread(() -> runBulkSchedule(warmupStartNanos, rampNanos, endNanos));
     CompletableFuture<Long> unsentSearches =
         startThread(() -> runSearchSchedule(null, warmupStartNanos, rampNanos, endNanos));
     CompletableFuture<Rollover> rollover =
-        startThread(() -> rollOverAt(startNanos + durationNanos / 2));
+        rollsOver
+            ? startThread(() -> rollOverAt(startNanos + durationNanos / 2))
+            : CompletableFuture.completedFuture(new Rollover(0, Double.NaN));
     CompletableFuture<Boolean> isNodeDown =
         startThread(() -> runNodeOutage(startNanos + durationNanos / 4));
     CompletableFuture<Map<String, Double>> catchUpFigures =
@@ -261,6 +365,7 @@ final class BenchmarkRun {
     if (isNodeDown.join()) {
       deployment.restartNode(KILLED_NODE);
     }
+    report.putUsage(measured);
     return measured;
   }
 
@@ -284,9 +389,6 @@ final class BenchmarkRun {
   }
 
   private Rollover rollOverAt(long startNanos) {
-    if (options.omitsRollover) {
-      return new Rollover(0, Double.NaN);
-    }
     RequestScheduler.sleepUntil(startNanos);
     System.err.println("Rolling over every stream");
     long failureCount = streams.rollOverStreams();
@@ -302,30 +404,31 @@ final class BenchmarkRun {
         Math.clamp(rate / 5, 64, 3000));
   }
 
-  private void runSearchOnlyLoad(Usage measured) {
+  private void runSearchOnlyLoad(Usage measured, double idleCores) {
     if (options.restartsCold) {
       System.err.println("Restarting with an empty page cache");
       deployment.restartCold();
     }
-    double cpuMicrosPerSearch = measureSearches("", null);
+    double cpuMicrosPerSearch = measureSearches("", null, idleCores);
     report.putFigure(
         "write_cpu_us_per_event",
         (measured.getSystemCpuMicros() - measured.searchCount() * cpuMicrosPerSearch)
             / measured.eventCount());
     for (String name : options.searchTypeNames) {
-      measureSearches(name + "_", workload.getParameters().schema().getSearchType(name));
+      measureSearches(name + "_", workload.getParameters().schema().getSearchType(name), idleCores);
     }
   }
 
   /** Runs searches of {@code type}, or the mix, and returns the CPU microseconds of one. */
-  private double measureSearches(String prefix, @Nullable SearchType type) {
+  private double measureSearches(String prefix, @Nullable SearchType type, double idleCores) {
     System.err.println("Searching without writes: " + (type == null ? "the mix" : type.name()));
     searches.getLatency().finishInterval(false);
     Usage before = readUsage(NetworkCounters.UNKNOWN);
     long startNanos = System.nanoTime();
     runSearchSchedule(type, startNanos, 0, startNanos + SECONDS.toNanos(options.searchOnlySeconds));
     Usage usage = readUsage(NetworkCounters.UNKNOWN).subtract(before);
-    double cpuMicros = usage.getSystemCpuMicros() / usage.searchCount();
+    double cpuMicros =
+        (usage.getSystemCpuMicros() - idleCores * usage.seconds() * 1e6) / usage.searchCount();
     report.putFigure(prefix + "cpu_us_per_search", cpuMicros);
     report.putFigure(prefix + "disk_reads_per_search", usage.diskReadCount() / usage.searchCount());
     report.putFigure(

@@ -5,69 +5,67 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.convoy.cli.bench.deployment.Deployment.ProcessClass;
 import dev.convoy.cli.bench.deployment.ResourceProbes;
 import dev.convoy.cli.bench.load.RequestScheduler;
+import java.util.stream.IntStream;
 
-/** Makes the system do the work that it put off during a run, and measures its CPU and disk use. */
+/**
+ * Makes the system do the work that it put off during a run, and measures its CPU and disk use.
+ * Each step includes the merges, uploads, deletions and term directory updates that follow it.
+ */
 record DeferredWork(
     StreamAdministration streams, ResourceProbes resources, int copiesPerRegion, RunReport report) {
-  private static final int MAX_SETTLING_SECONDS = 60;
+  private static final int POLL_SECONDS = 2;
+  private static final int MAX_SETTLING_SECONDS = 180;
   private static final int MAX_INDEXING_SECONDS = 900;
 
-  /** A term directory merges its new runs five seconds after the last one. */
-  private static final int MERGE_START_SECONDS = 7;
+  /** A merge starts up to 8 s after a flush, and that of a term directory 5 s after a new run. */
+  private static final int QUIET_SECONDS = 8;
 
-  /** Returns the CPU microseconds per event. */
-  double measureFlush(double eventCount) {
+  private static final double MAX_QUIET_CORES_PER_PROCESS = 0.2;
+
+  /** The CPU time of the nodes and stores during an interval. */
+  record Cost(double cpuMicros, double seconds) {
+    Cost add(Cost other) {
+      return new Cost(cpuMicros + other.cpuMicros, seconds + other.seconds);
+    }
+
+    /** Returns the CPU time above that of a system with the rate of {@code idle}. */
+    double subtractIdleMicros(Cost idle) {
+      return cpuMicros - seconds * idle.cpuMicros / idle.seconds;
+    }
+  }
+
+  Cost measureFlush() {
     System.err.println("Flushing");
-    double cpuMicros = measureCpuMicros(streams::flushStreams) / eventCount;
-    report.putFigure("final_flush_cpu_us_per_event", cpuMicros);
-    reportDisk("", eventCount);
-    return cpuMicros;
+    return measureUntilQuiet(streams::flushStreams);
   }
 
-  /** Seals every generation, and returns the CPU microseconds per event that was unsealed. */
-  double measureSealing(double eventCount, double unsealedEventCount) {
+  Cost measureRollover() {
+    return measureAction(
+        () -> {
+          if (streams.rollOverStreams() > 0) {
+            throw new IllegalStateException("a rollover failed before sealing");
+          }
+        });
+  }
+
+  /** Seals every generation that has rolled over. */
+  Cost measureSealing() {
     System.err.println("Sealing");
-    if (streams.rollOverStreams() > 0) {
-      throw new IllegalStateException("a rollover failed before sealing");
-    }
-    double cpuMicros = measureCpuMicros(this::sealAndIndexStreams) / unsealedEventCount;
-    report.putFigure("seal_cpu_us_per_event", cpuMicros);
-    reportDisk("sealed_", eventCount);
-    return cpuMicros;
+    return measureUntilQuiet(this::sealAndIndexStreams);
   }
 
-  private void sealAndIndexStreams() {
-    streams.sealStreams();
-    for (int seconds = 0; resources.hasUnindexedCopies(); seconds += 2) {
-      if (seconds >= MAX_INDEXING_SECONDS) {
-        throw new IllegalStateException("the term directories lack copies after " + seconds + " s");
-      }
-      RequestScheduler.sleepUntil(System.nanoTime() + SECONDS.toNanos(2));
-    }
-    RequestScheduler.sleepUntil(System.nanoTime() + SECONDS.toNanos(MERGE_START_SECONDS));
+  Cost measureIdleTime(int seconds) {
+    return measureAction(() -> sleepSeconds(seconds));
   }
 
-  /** Includes the merges, uploads and deletions that follow, until the files' size is stable. */
-  private double measureCpuMicros(Runnable action) {
+  Cost measureAction(Runnable action) {
+    long startNanos = System.nanoTime();
     double startMicros = readCpuMicros();
     action.run();
-    double previousBytes;
-    double diskBytes = resources.measureDiskBytes(ProcessClass.NODE);
-    long deadlineNanos = System.nanoTime() + SECONDS.toNanos(MAX_SETTLING_SECONDS);
-    do {
-      RequestScheduler.sleepUntil(System.nanoTime() + SECONDS.toNanos(2));
-      previousBytes = diskBytes;
-      diskBytes = resources.measureDiskBytes(ProcessClass.NODE);
-    } while (Math.abs(diskBytes - previousBytes) > diskBytes / 1000
-        && System.nanoTime() - deadlineNanos < 0);
-    return readCpuMicros() - startMicros;
+    return new Cost(readCpuMicros() - startMicros, (System.nanoTime() - startNanos) / 1e9);
   }
 
-  private double readCpuMicros() {
-    return resources.readCpuMicros(ProcessClass.NODE) + resources.readCpuMicros(ProcessClass.STORE);
-  }
-
-  private void reportDisk(String prefix, double eventCount) {
+  void reportDisk(String prefix, double eventCount) {
     double regionalEventCount = eventCount * streams.topology().regions().size();
     report.putFigure(
         prefix + "disk_bytes_per_event_copy",
@@ -75,5 +73,46 @@ record DeferredWork(
     report.putFigure(
         prefix + "store_disk_bytes_per_event_region",
         resources.measureDiskBytes(ProcessClass.STORE) / regionalEventCount);
+  }
+
+  private void sealAndIndexStreams() {
+    streams.sealStreams();
+    for (int seconds = 0; resources.hasUnindexedCopies(); seconds += POLL_SECONDS) {
+      if (seconds >= MAX_INDEXING_SECONDS) {
+        throw new IllegalStateException("the term directories lack copies after " + seconds + " s");
+      }
+      sleepSeconds(POLL_SECONDS);
+    }
+  }
+
+  private Cost measureUntilQuiet(Runnable action) {
+    return measureAction(action).add(measureAction(this::waitUntilQuiet));
+  }
+
+  private void waitUntilQuiet() {
+    int quietSeconds = 0;
+    for (int seconds = 0; quietSeconds < QUIET_SECONDS; seconds += POLL_SECONDS) {
+      if (seconds >= MAX_SETTLING_SECONDS) {
+        System.err.println("The system is still busy after " + seconds + " s");
+        report.json.put("unsettled", true);
+        return;
+      }
+      double[] before = resources.listCpuMicros();
+      sleepSeconds(POLL_SECONDS);
+      double[] after = resources.listCpuMicros();
+      double maxMicros = MAX_QUIET_CORES_PER_PROCESS * POLL_SECONDS * 1e6;
+      boolean isBusy =
+          IntStream.range(0, before.length)
+              .anyMatch(index -> after[index] - before[index] > maxMicros);
+      quietSeconds = isBusy ? 0 : quietSeconds + POLL_SECONDS;
+    }
+  }
+
+  private double readCpuMicros() {
+    return resources.readCpuMicros(ProcessClass.NODE) + resources.readCpuMicros(ProcessClass.STORE);
+  }
+
+  private static void sleepSeconds(int seconds) {
+    RequestScheduler.sleepUntil(System.nanoTime() + SECONDS.toNanos(seconds));
   }
 }

@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
 final class LoadOptions {
   private static final int EVENTS_PER_SEARCH = 12;
 
+  /** By Zipf, this many events per stream reach all of 400 streams in 99% of the runs. */
+  private static final int SMALL_GENERATION_EVENTS = 60;
+
   @Option(names = "--streams", description = "Data streams, chosen by Zipf.")
   int streamCount = 400;
 
@@ -30,6 +33,11 @@ final class LoadOptions {
 
   @Option(names = "--warmup-seconds", description = "Unmeasured load before the measured run.")
   int warmupSeconds = 40;
+
+  @Option(
+      names = "--steady-state",
+      description = "Measure one whole generation on warm JVMs, from its first write to its seal.")
+  boolean measuresSteadyState;
 
   @Option(names = "--search-seconds", description = "Length of the final search-only phase.")
   int searchOnlySeconds = 10;
@@ -129,6 +137,10 @@ final class LoadOptions {
     if (pausesFollower && generationCount == 0) {
       throw new IllegalArgumentException("--pause-follower requires --generations 1 or more");
     }
+    if (measuresSteadyState && (pausesFollower || preloadsWriteIndex || restartsCold)) {
+      throw new IllegalArgumentException(
+          "--steady-state does not allow --pause-follower, --preload-write-index or --cold-restart");
+    }
     if (restartDelaySeconds != null) {
       requireRange("--restart-after-seconds", restartDelaySeconds, 0, measuredSeconds * 3 / 4);
       if (!killsNode) {
@@ -146,10 +158,17 @@ final class LoadOptions {
     return generationCount == 0 ? 0 : Math.ceilDiv(preloadCount, generationCount * bulkSize);
   }
 
+  int getSmallGenerationBulkCount() {
+    return measuresSteadyState ? Math.ceilDiv(streamCount * SMALL_GENERATION_EVENTS, bulkSize) : 0;
+  }
+
   int getMaxBulkCount() {
     long liveEventCount = (long) eventsPerSecond * (warmupSeconds + measuredSeconds);
     return Math.toIntExact(
-        liveEventCount / bulkSize + 2 + (long) generationCount * getBulksPerGeneration());
+        liveEventCount / bulkSize
+            + 2
+            + getSmallGenerationBulkCount()
+            + (long) generationCount * getBulksPerGeneration());
   }
 
   Workload createWorkload() {

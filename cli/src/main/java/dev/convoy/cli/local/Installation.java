@@ -22,8 +22,25 @@ public final class Installation {
 
   /** Returns the {@code java} executable with the options that every process shares. */
   public static List<String> getJavaCommand() {
+    return getJavaCommand(findRoot());
+  }
+
+  static List<String> getJavaCommand(Path root) {
     Path executable = Path.of(System.getProperty("java.home"), "bin", "java");
-    return List.of(executable.toString(), "@" + findRoot().resolve(JVM_OPTIONS_FILE));
+    return List.of(executable.toString(), "@" + root.resolve(JVM_OPTIONS_FILE));
+  }
+
+  /** Returns the class path of another built checkout or unpacked release archive. */
+  public static String findClassPath(Path root) {
+    if (Files.isDirectory(root.resolve("lib"))) {
+      return root.resolve("lib") + "/*";
+    }
+    Path target = root.resolve("cli/target");
+    if (!Files.isDirectory(target.resolve("lib"))) {
+      throw new IllegalArgumentException(
+          root + " has neither lib nor cli/target/lib; build it with bin/convoy --help");
+    }
+    return target + "/*:" + target.resolve("lib") + "/*";
   }
 
   public static String getConvoyClassPath() {
@@ -36,7 +53,7 @@ public final class Installation {
     return root.resolve(isReleaseArchive ? "lib/local-store" : "local-store/target/lib") + "/*";
   }
 
-  static Path findRoot() {
+  public static Path findRoot() {
     var location = Installation.class.getProtectionDomain().getCodeSource().getLocation();
     Path codePath = Path.of(URI.create(location.toString()));
     for (Path directory = codePath; directory != null; directory = directory.getParent()) {

@@ -2,6 +2,7 @@ package dev.convoy.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -26,10 +27,10 @@ public record JvmOptions(int coreCount, long memoryMib) {
   }
 
   /** Returns no options on a small machine, whose other programs need the untouched memory. */
-  public List<String> getFixedHeapOptions() {
+  public List<String> getFixedHeapOptions(Path installationRoot) {
     return memoryMib < MIN_FIXED_HEAP_MEMORY_MIB
         ? List.of()
-        : List.of("@" + Installation.findRoot().resolve("bin/fixed-heap.options"));
+        : List.of("@" + installationRoot.resolve("bin/fixed-heap.options"));
   }
 
   List<String> getStoreOptions() {

@@ -129,6 +129,11 @@ public final class LocalCluster {
     supervisor.launcher().setNodeClassPath(nodeName, classPath);
   }
 
+  /** Makes this object start all nodes with the jars and JVM options of another installation. */
+  public void setNodeInstallation(Path root) {
+    supervisor.launcher().setNodeInstallation(root, readManifest().listNodes());
+  }
+
   public void pause(String target) {
     signalTarget(target, "STOP");
   }

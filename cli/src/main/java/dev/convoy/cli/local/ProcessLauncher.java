@@ -42,6 +42,7 @@ final class ProcessLauncher {
   private final List<String> nodeJvmOptions;
   private final Map<String, String> classPathsByNode = new ConcurrentHashMap<>();
   private final JvmOptions jvmOptions = JvmOptions.detectMachine();
+  private volatile Path nodeInstallationRoot = Installation.findRoot();
 
   ProcessLauncher(ClusterDirectory directory, ClusterLayout layout, List<String> nodeJvmOptions) {
     this.directory = directory;
@@ -51,6 +52,12 @@ final class ProcessLauncher {
 
   void setNodeClassPath(String nodeName, String classPath) {
     classPathsByNode.put(nodeName, classPath);
+  }
+
+  void setNodeInstallation(Path root, List<Node> nodes) {
+    String classPath = Installation.findClassPath(root);
+    nodes.forEach(node -> setNodeClassPath(node.name(), classPath));
+    nodeInstallationRoot = root;
   }
 
   /** Starts a member and returns its process id. */
@@ -145,7 +152,8 @@ final class ProcessLauncher {
 
   private ProcessBuilder createJavaBuilder(
       Member member, String classPath, List<String> arguments) {
-    List<String> command = new ArrayList<>(Installation.getJavaCommand());
+    Path root = member instanceof Node ? nodeInstallationRoot : Installation.findRoot();
+    List<String> command = new ArrayList<>(Installation.getJavaCommand(root));
     command.add(formatMarker(member.name()));
     System.getProperty(Installation.OPTIONS_PROPERTY, "")
         .replace("%s", member.getClass().getSimpleName())

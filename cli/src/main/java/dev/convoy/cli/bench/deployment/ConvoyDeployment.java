@@ -7,6 +7,7 @@ import dev.convoy.cli.bench.load.Topology;
 import dev.convoy.cli.emulator.Traffic;
 import dev.convoy.cli.local.ClusterManifest;
 import dev.convoy.cli.local.ClusterSecurity;
+import dev.convoy.cli.local.Installation;
 import dev.convoy.cli.local.JvmOptions;
 import dev.convoy.cli.local.TemporaryCluster;
 import java.io.IOException;
@@ -27,19 +28,24 @@ public final class ConvoyDeployment implements Deployment {
   private final @Nullable ClusterSecurity security;
   private volatile boolean hasKilledNode;
 
-  public ConvoyDeployment(LaunchOptions options) {
+  /** The nodes come from {@code checkout}, or from this installation if that is null. */
+  public ConvoyDeployment(LaunchOptions options, @Nullable Path checkout) {
+    Path root = checkout == null ? Installation.findRoot() : checkout.toAbsolutePath();
     cluster =
         new TemporaryCluster(
             options.parentDirectory(),
             options.regionCount(),
             options.nodesPerRegion(),
             Stream.concat(
-                    JvmOptions.detectMachine().getFixedHeapOptions().stream(),
+                    JvmOptions.detectMachine().getFixedHeapOptions(root).stream(),
                     options.nodeJvmOptions().stream())
                 .toList());
     System.err.println("Starting Convoy in " + cluster.getCluster().getDirectory());
     if (options.retainsFiles()) {
       cluster.retainFiles();
+    }
+    if (checkout != null) {
+      cluster.getCluster().setNodeInstallation(root);
     }
     security = options.isSecured() ? cluster.getCluster().enableSecurity() : null;
     try {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads a deployment's CPU and disk use. A result is NaN if it has no such local processes. */
@@ -38,6 +39,43 @@ public final class ResourceProbes {
         .totalCpuDuration()
         .ifPresent(duration -> cpuMicrosByProcess.put(process, duration.toNanos() / 1e3));
     return cpuMicrosByProcess.getOrDefault(process, Double.NaN);
+  }
+
+  /** Returns the CPU time of each node and store, in a fixed order. */
+  public double[] listCpuMicros() {
+    return deployment.listProcesses().stream()
+        .filter(process -> process.processClass() != ProcessClass.EMULATOR)
+        .mapToDouble(process -> readCpuMicros(process.handle()))
+        .toArray();
+  }
+
+  /** Returns the CPU time of the nodes' JIT compiler threads, or NaN unless on Linux. */
+  public double readCompilerMicros() {
+    return deployment.listProcesses().stream()
+        .filter(process -> process.processClass() == ProcessClass.NODE)
+        .map(process -> new File("/proc/" + process.handle().pid() + "/task").listFiles())
+        .filter(Objects::nonNull)
+        .flatMap(Arrays::stream)
+        .mapToDouble(thread -> readCompilerMicros(thread.toPath()))
+        .reduce(Double::sum)
+        .orElse(Double.NaN);
+  }
+
+  private static double readCompilerMicros(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).contains("CompilerThre")
+          ? Double.parseDouble(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]) / 1e3
+          : 0;
+    } catch (IOException exited) {
+      return 0;
+    }
+  }
+
+  public long countNodes() {
+    return deployment.listProcesses().stream()
+        .filter(process -> process.processClass() == ProcessClass.NODE)
+        .filter(process -> process.handle().isAlive())
+        .count();
   }
 
   public boolean hasUnindexedCopies() {
