@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * An append-only list of dictionary entries, one of which an operation selects. The selector is the
  * gamma-coded index, or absent while the list had one entry. One thread appends; any thread reads.
  */
-final class Choices<T> {
+class Choices<T> {
   private volatile Object[] entries = new Object[1];
   private volatile long selectorFromSeqNo = Long.MAX_VALUE;
   private int size;
@@ -53,7 +53,11 @@ final class Choices<T> {
   }
 
   T readChoice(BitReader input, long seqNo) {
-    return get(hasSelector(seqNo) ? input.readGamma() : 0);
+    return get(readIndex(input, seqNo));
+  }
+
+  int readIndex(BitReader input, long seqNo) {
+    return hasSelector(seqNo) ? input.readGamma() : 0;
   }
 
   void writeChoice(BitWriter output, int index) {

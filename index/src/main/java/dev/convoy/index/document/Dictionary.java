@@ -125,7 +125,8 @@ final class Dictionary {
 
   private synchronized Column addColumn(Binding binding) {
     var column =
-        new Column(columns.size(), binding, new Choices<>(), new Choices<>(), new Vocabulary());
+        new Column(
+            columns.size(), binding, new Choices<>(), new TemplateChoices(), new Vocabulary());
     columns.add(column);
     return column;
   }
@@ -134,7 +135,7 @@ final class Dictionary {
       int id,
       Binding binding,
       Choices<Edge> edges,
-      Choices<byte[]> templates,
+      TemplateChoices templates,
       Vocabulary vocabulary) {
     boolean isRoot() {
       return id == 0;

@@ -3,8 +3,6 @@ package dev.convoy.index.document;
 import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.document.Dictionary.Column;
 import dev.convoy.index.document.Dictionary.Edge;
-import dev.convoy.index.mapping.FieldType;
-import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
@@ -23,6 +21,7 @@ final class DocumentReader {
   private final BitReader bits = new BitReader();
   private final ValueConverter converter = new ValueConverter(false);
   private final byte[] valueText = new byte[Templates.MAX_VALUE_BYTES];
+  private final long[] termWords = new long[2 * ValuePlan.MAX_TOKEN_COUNT];
   private final BytesRef value = new BytesRef();
   private final WordSequence words = new WordSequence();
 
@@ -77,52 +76,31 @@ final class DocumentReader {
       Dictionary dictionary, Mapping mapping, Operation operation, FieldVisitor visitor) {
     ByteReader literals = openDocument(operation);
     converter.startDocument();
+    long seqNo = operation.seqNo();
+    long timeBase = dictionary.getTimeBaseSeconds();
     Column column = dictionary.getRoot();
-    while (true) {
-      column = readEdge(dictionary, column, operation.seqNo(), literals).target();
-      if (column.isRoot()) {
-        return;
-      }
-      byte[] template = column.templates().readChoice(bits, operation.seqNo());
-      if (visitWithoutText(dictionary, mapping, column.binding(), template, visitor)) {
-        continue;
-      }
-      if (readValue(dictionary, column, template, literals)) {
-        int end = value.offset + value.length;
-        converter.convertValue(mapping, column.binding(), value.bytes, value.offset, end, visitor);
-      } else {
-        converter.convertWords(mapping, column.binding(), words, visitor);
+    while (!(column = readEdge(dictionary, column, seqNo, literals).target()).isRoot()) {
+      int index = column.templates().readIndex(bits, seqNo);
+      ValuePlan plan = column.templates().getPlan(index, column.binding(), mapping);
+      if (!plan.tryVisitValue(bits, timeBase, termWords, mapping, converter, visitor)) {
+        visitText(dictionary, mapping, column, column.templates().get(index), literals, visitor);
       }
     }
   }
 
-  /**
-   * A shortcut for plain numbers and timestamps. Returns false, having read nothing, for others.
-   */
-  private boolean visitWithoutText(
+  private void visitText(
       Dictionary dictionary,
       Mapping mapping,
-      Binding binding,
+      Column column,
       byte[] template,
+      ByteReader literals,
       FieldVisitor visitor) {
-    if (binding.targets().size() != 1 || !binding.targets().get(0).coerce()) {
-      return false;
+    if (readValue(dictionary, column, template, literals)) {
+      int end = value.offset + value.length;
+      converter.convertValue(mapping, column.binding(), value.bytes, value.offset, end, visitor);
+    } else {
+      converter.convertWords(mapping, column.binding(), words, visitor);
     }
-    MappedField field = mapping.getField(binding.targets().get(0).ordinal());
-    if (binding.takesNumbers(field)) {
-      double number = Templates.decodeNumber(template, bits);
-      if (!Double.isNaN(number)) {
-        converter.convertNumber(field, binding.role(), number, visitor);
-        return true;
-      }
-    } else if (field.type() == FieldType.DATE && field.dateFormat().isIsoFirst()) {
-      long millis = Templates.decodeUtcMillis(template, bits, dictionary.getTimeBaseSeconds());
-      if (millis != IsoTimestamps.INVALID) {
-        visitor.visitLong(field, millis);
-        return true;
-      }
-    }
-    return false;
   }
 
   private ByteReader openDocument(Operation operation) {

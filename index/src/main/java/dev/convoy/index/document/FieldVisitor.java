@@ -27,4 +27,15 @@ public interface FieldVisitor {
 
   /** Receives coordinates as Lucene's {@code GeoEncodingUtils} encodes them. */
   void visitGeoPoint(MappedField field, int latitude, int longitude);
+
+  /**
+   * A visitor that also takes terms of up to 15 bytes inline: as two little-endian words that are
+   * padded with zeros, with the length in the top byte of the second.
+   */
+  interface OfInlineTerms extends FieldVisitor {
+    void visitInlineKeyword(MappedField field, long low, long high);
+
+    /** Receives the consecutive tokens of one value of the standard analyzer, two words each. */
+    void visitInlineTokens(MappedField field, long[] words, int tokenCount);
+  }
 }

@@ -135,7 +135,7 @@ public final class TemplateBuilder {
     return true;
   }
 
-  private static boolean isAlphanumeric(byte character) {
+  static boolean isAlphanumeric(byte character) {
     int lowerCase = character | 0x20;
     return (lowerCase >= 'a' && lowerCase <= 'z') || Digits.isDigit(character);
   }

@@ -69,39 +69,18 @@ final class Templates {
     return offset;
   }
 
-  /**
-   * Decodes a value whose template is a sign, digits and a fraction, without producing its text.
-   * Returns NaN, and reads nothing, for any other template.
-   */
-  static double decodeNumber(byte[] template, BitReader input) {
-    int start = template.length > 0 && template[0] == '-' ? 1 : 0;
-    int length = template.length - start;
-    boolean hasFraction =
-        length == 5 && template[start + 2] == '.' && template[start + 3] == DECIMAL;
-    if ((length != 2 && !hasFraction) || template[start] != DECIMAL) {
-      return Double.NaN;
-    }
-    int scale = hasFraction ? template[start + 4] : 0;
-    if (template[start + 1] + scale > NumberParser.MAX_EXACT_DIGITS) {
-      return Double.NaN;
-    }
-    double magnitude = (double) input.readBits(Digits.getBitWidth(template[start + 1]));
-    if (hasFraction) {
-      double divisor = (double) Digits.getPowerOfTen(scale);
-      magnitude =
-          (magnitude * divisor + (double) input.readBits(Digits.getBitWidth(scale))) / divisor;
-    }
-    return start == 0 ? magnitude : -magnitude;
+  /** Returns whether the template is an ISO 8601 timestamp with milliseconds in UTC. */
+  static boolean isUtcMillis(byte[] template) {
+    return Arrays.equals(template, UTC_MILLIS);
   }
 
-  /**
-   * Decodes an ISO 8601 timestamp with milliseconds in UTC, without producing its text. Returns
-   * {@link IsoTimestamps#INVALID}, and reads nothing, for any other template.
-   */
-  static long decodeUtcMillis(byte[] template, BitReader input, long timeBase) {
-    return Arrays.equals(template, UTC_MILLIS)
-        ? (timeBase + readDelta(input)) * 1000 + input.readBits(Digits.getBitWidth(3))
-        : IsoTimestamps.INVALID;
+  /** Decodes a value of such a template to epoch milliseconds. */
+  static long readUtcMillis(BitReader input, long timeBase) {
+    return (timeBase + readDelta(input)) * 1000 + input.readBits(Digits.getBitWidth(3));
+  }
+
+  static int readVaryingDigitCount(BitReader input) {
+    return (int) input.readBits(COUNT_BITS) + 1;
   }
 
   /** Makes {@code input} read each bit field of a value. */
@@ -123,7 +102,7 @@ final class Templates {
     }
   }
 
-  private static boolean isVariable(byte symbol) {
+  static boolean isVariable(byte symbol) {
     return (symbol & 0xE0) == 0;
   }
 
@@ -173,13 +152,13 @@ final class Templates {
       case LOWER_HEX, UPPER_HEX ->
           Digits.formatHex(input.readBits(4 * argument), argument, getLetterA(kind), text, start);
       default -> {
-        int count = kind == DECIMAL ? argument : (int) input.readBits(COUNT_BITS) + 1;
+        int count = kind == DECIMAL ? argument : readVaryingDigitCount(input);
         yield Digits.formatDecimal(input.readBits(Digits.getBitWidth(count)), count, text, start);
       }
     };
   }
 
-  private static char getLetterA(byte kind) {
+  static char getLetterA(byte kind) {
     return kind == LOWER_HEX ? 'a' : 'A';
   }
 

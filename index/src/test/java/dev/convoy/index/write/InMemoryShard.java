@@ -153,8 +153,12 @@ public final class InMemoryShard implements DocumentLookup {
   /** Returns {@code field=value} for each indexed value. */
   public List<String> readValues(long seqNo) {
     var values = new ArrayList<String>();
-    decoder.visitValues(operations.get((int) seqNo), new FormattingVisitor(values));
+    visitValues(seqNo, new FormattingVisitor(values));
     return values;
+  }
+
+  public void visitValues(long seqNo, FieldVisitor visitor) {
+    decoder.visitValues(operations.get((int) seqNo), visitor);
   }
 
   public SplitSource splitSource(long seqNo) {

@@ -202,7 +202,7 @@ public final class TailIndexer {
     builders.add(builder);
   }
 
-  private final class Visitor implements FieldVisitor {
+  private final class Visitor implements FieldVisitor.OfInlineTerms {
     final TermBatch batch = BATCH.get();
 
     private long uncheckedCount;
@@ -217,6 +217,21 @@ public final class TailIndexer {
       if (admitValue(field, length)) {
         batch.addTerm(
             (KeywordColumnBuilder) getBuilder(field), documentCount, bytes, offset, length);
+      }
+    }
+
+    @Override
+    public void visitInlineKeyword(MappedField field, long low, long high) {
+      if (admitValue(field, TermKeys.MAX_INLINE_BYTES)) {
+        batch.addInlineTerm((KeywordColumnBuilder) getBuilder(field), documentCount, low, high);
+      }
+    }
+
+    @Override
+    public void visitInlineTokens(MappedField field, long[] words, int tokenCount) {
+      if (admitValue(field, tokenCount * Long.BYTES)) {
+        ((TextColumnBuilder) getBuilder(field))
+            .addInlineTokens(documentCount, words, tokenCount, batch);
       }
     }
 
@@ -249,12 +264,16 @@ public final class TailIndexer {
     private boolean admitValue(MappedField field, int length) {
       uncheckedCount += length + 1;
       if (uncheckedCount > HEAP_CHECK_INTERVAL) {
-        uncheckedCount = 0;
-        if (builders.stream().mapToLong(ColumnBuilder::getHeapBytes).sum() > maxHeapBytes) {
-          throw new HeapLimitException();
-        }
+        checkHeapLimit();
       }
       return acceptsField(field);
+    }
+
+    private void checkHeapLimit() {
+      uncheckedCount = 0;
+      if (builders.stream().mapToLong(ColumnBuilder::getHeapBytes).sum() > maxHeapBytes) {
+        throw new HeapLimitException();
+      }
     }
   }
 

@@ -53,6 +53,18 @@ final class TermBatch {
       low = TermKeys.encodeLocation(byteCount, length);
       byteCount += length;
     }
+    appendTerm(builder, document, low, high, hash);
+  }
+
+  /** {@code low} and {@code high} are an inline key of {@link TermKeys}. */
+  void addInlineTerm(TermColumnBuilder builder, int document, long low, long high) {
+    if (count == CAPACITY) {
+      resolveTerms();
+    }
+    appendTerm(builder, document, low, high, TermKeys.computeHash(low, high));
+  }
+
+  private void appendTerm(TermColumnBuilder builder, int document, long low, long high, int hash) {
     builders[count] = builder;
     lows[count] = low;
     highs[count] = high;

@@ -66,6 +66,16 @@ final class TextColumnBuilder extends TermColumnBuilder {
     norms.set(normIndex, SmallFloat.intToByte4(documentLength));
   }
 
+  /** {@code words} holds the inline key of each token. */
+  void addInlineTokens(int document, long[] words, int count, TermBatch batch) {
+    startValue(document);
+    addPositions(document, count);
+    for (int token = 0; token < count; token++) {
+      batch.addInlineTerm(this, document, words[2 * token], words[2 * token + 1]);
+    }
+    norms.set(normIndex, SmallFloat.intToByte4(documentLength));
+  }
+
   /** Returns false, and adds nothing, if the analyzer needs the whole text. */
   boolean addWords(int document, WordSequence words, TermBatch batch) {
     if (!hasStandardAnalyzer) {
