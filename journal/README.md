@@ -60,6 +60,8 @@ The [manual](../README.md#manual) describes today's.
 | Entry | Subject |
 |---|---|
 | [segment-format](segment-format.md) | Lucene's codec or an own format |
+| [page-pool](page-pool.md) | Verifying a page once, and evicting without tracking readers |
+| [value-plans](value-plans.md) | Indexing values without producing their text |
 | [memory-tail](memory-tail.md) | Searching unflushed operations |
 | [flush-and-merge-policy](flush-and-merge-policy.md) | Flush size, merge policy and idle shards |
 | [catch-up-indexing](catch-up-indexing.md) | Who indexes a backlog |

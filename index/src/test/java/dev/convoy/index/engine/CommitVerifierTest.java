@@ -7,6 +7,7 @@ import dev.convoy.index.CommitFiles;
 import dev.convoy.index.engine.segment.CommitVerifier;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentName;
+import dev.convoy.index.engine.segment.encoding.PagePool;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.CorruptDataException;
 import java.io.IOException;
@@ -15,10 +16,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitVerifierTest {
   @TempDir Path directory;
@@ -56,8 +60,17 @@ class CommitVerifierTest {
     assertThat(CommitVerifier.listIntactPrefix(directory, RandomLog.SHARD_ID)).isEqualTo(files);
   }
 
-  @Test
-  void bitThatFlipsAfterItsFirstReadFailsMergesHistoryReadsAndTheScrub() throws IOException {
+  @AfterEach
+  void restorePool() {
+    PagePool.configurePool(64 << 20);
+  }
+
+  /** A pooled page keeps its verified bytes until it is evicted. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 20})
+  void bitThatFlipsAfterItsFirstReadFailsMergesHistoryReadsAndTheScrub(long poolBytes)
+      throws IOException {
+    PagePool.configurePool(poolBytes);
     Path file = files.getFirst();
     byte[] original = Files.readAllBytes(file);
     List<ThrowingConsumer<ShardEngine>> readers =
@@ -72,6 +85,7 @@ class CommitVerifierTest {
         byte[] damaged = original.clone();
         damaged[200] ^= 1;
         Files.write(file, damaged, StandardOpenOption.WRITE);
+        PagePool.configurePool(poolBytes);
 
         assertThatThrownBy(() -> reader.accept(engine)).isInstanceOf(CorruptDataException.class);
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.segment.encoding.PagePool;
 import dev.convoy.index.engine.segment.encoding.VerifiedCache;
 import dev.convoy.model.CorruptDataException;
 import java.io.IOException;
@@ -95,6 +96,7 @@ class LateDamageTest {
             failure -> assertThat(failure).isNull(),
             failure -> assertThat(failure).isInstanceOf(CorruptDataException.class));
     VerifiedCache.configureCaches(16 << 20);
+    PagePool.configurePool(64 << 20);
     assertThat(catchThrowable(reads)).isInstanceOf(CorruptDataException.class);
   }
 

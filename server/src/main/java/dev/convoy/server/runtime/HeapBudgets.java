@@ -1,6 +1,7 @@
 package dev.convoy.server.runtime;
 
 import dev.convoy.index.engine.EngineResources;
+import dev.convoy.index.engine.segment.encoding.PagePool;
 import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.server.monitor.MonitorRegistry;
@@ -190,6 +191,7 @@ public final class HeapBudgets {
 
   public void registerMetrics(MonitorRegistry monitor) {
     monitor.addGauge("convoy.catalog.limit.bytes", () -> catalogBytes);
+    monitor.addGauge("convoy.page.pool.bytes", PagePool::getUsedBytes);
     for (MemoryBudget budget :
         List.of(
             dictionaries,

@@ -5,6 +5,7 @@ import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.index.engine.segment.encoding.PagePool;
 import dev.convoy.index.engine.segment.encoding.VerifiedCache;
 import dev.convoy.model.ShardId;
 import dev.convoy.server.copy.DiskSpace;
@@ -72,6 +73,7 @@ final class ShardContext {
     this.budgets = budgets;
 
     VerifiedCache.configureCaches(budgets.verifiedCacheBytes);
+    PagePool.configurePool(PagePool.selectCapacityBytes(budgets.heapBytes));
     engineResources = budgets.createEngineResources();
     terms =
         new TermDirectory(

@@ -24,10 +24,11 @@ import org.apache.lucene.util.BitUtil;
  * CorruptDataException}.
  *
  * <p>The kernel may fill a mapped page from the disk again at any time, so every byte that leaves
- * this class comes from a copy on the heap whose checksum was verified. The file has a checksum per
- * page, which is too large to copy for one integer. The verification of a page therefore also
- * yields the checksums of its blocks, and a read then copies and verifies one block. {@link
- * VerifiedCache} keeps both.
+ * this class comes from a copy whose checksum was verified. Pages are copied to the {@link
+ * PagePool} while it has room. Beyond that, a page is too large to copy for one integer. Its
+ * verification then yields the checksums of its blocks, and a read copies and verifies one block.
+ * {@link VerifiedCache} keeps both. A page whose blocks have cost more than its own copy would
+ * replaces the oldest page of the pool.
  *
  * <p>A bad sector or a truncated file raises SIGBUS in a mapped read. The JVM turns that into an
  * {@link InternalError}, which it can deliver after the read has returned.
@@ -39,6 +40,13 @@ public final class SegmentInput implements Closeable {
 
   private static final int LAST_LONG_OFFSET = BLOCK_BYTES - Long.BYTES;
   private static final int TYPICAL_TRAILER_BYTES = 32 << 10;
+  private static final int PAGE_MASK = PAGE_BYTES - 1;
+
+  /** The costs of reads outside the pool, in lookups of a cached block. */
+  private static final int BLOCK_LOAD_COST = 16;
+
+  private static final int ADMISSION_COST = BLOCKS_PER_PAGE * BLOCK_LOAD_COST;
+
   private static final byte[] NO_BLOCK = new byte[0];
   private static final AtomicLong NEXT_ID = new AtomicLong();
 
@@ -50,6 +58,10 @@ public final class SegmentInput implements Closeable {
   private final ByteBuffer mapping;
   private final int bodyLength;
   private final int[] pageChecksums;
+  private final PagePool.PageTable pooledPages;
+
+  /** By page, the cost of its reads since it was last pooled. A race only loses an increment. */
+  private final short[] missCosts;
 
   /** Makes nearby reads faster than {@link #getLong}. Not thread-safe. */
   final class Cursor {
@@ -57,10 +69,26 @@ public final class SegmentInput implements Closeable {
     private int blockIndex = -1;
 
     long getLong(int offset) {
+      int page = offset >>> PagePool.PAGE_SHIFT;
+      long entry = pooledPages.findEntry(page);
+      if (entry != PagePool.NO_ENTRY && (offset & PAGE_MASK) <= PAGE_BYTES - Long.BYTES) {
+        long value = PagePool.getLong(entry, offset & PAGE_MASK);
+        if (pooledPages.isCurrent(page, entry)) {
+          return value;
+        }
+      }
       return readLong(seekBlock(offset), offset);
     }
 
     byte getByte(int offset) {
+      int page = offset >>> PagePool.PAGE_SHIFT;
+      long entry = pooledPages.findEntry(page);
+      if (entry != PagePool.NO_ENTRY) {
+        byte value = PagePool.getByte(entry, offset & PAGE_MASK);
+        if (pooledPages.isCurrent(page, entry)) {
+          return value;
+        }
+      }
       return seekBlock(offset)[offset & (BLOCK_BYTES - 1)];
     }
 
@@ -138,6 +166,8 @@ public final class SegmentInput implements Closeable {
       int footerOffset = trailer.limit() - FOOTER_BYTES;
       SegmentOutput.READABLE_VERSIONS.checkVersion(trailer.getInt(footerOffset + Integer.BYTES));
       pageChecksums = new int[Math.ceilDiv(bodyLength, PAGE_BYTES)];
+      pooledPages = new PagePool.PageTable(pageChecksums.length);
+      missCosts = new short[pageChecksums.length];
       trailer.position(footerOffset - pageChecksums.length * Integer.BYTES);
       trailer.asIntBuffer().get(pageChecksums);
     } catch (IOException | RuntimeException failure) {
@@ -161,7 +191,7 @@ public final class SegmentInput implements Closeable {
 
   /** Returns the little-endian integer at {@code offset}. Bytes after the body count as 0. */
   public long getLong(int offset) {
-    return readLong(getBlock(offset >>> BLOCK_SHIFT), offset);
+    return openCursor().getLong(offset);
   }
 
   Cursor openCursor() {
@@ -172,23 +202,21 @@ public final class SegmentInput implements Closeable {
     checkFormat(from >= 0 && from <= to && to <= bodyLength, "a range is outside the file");
     byte[] bytes = new byte[to - from];
     for (int offset = from; offset < to; ) {
-      int start = offset & (BLOCK_BYTES - 1);
-      int length = Math.min(BLOCK_BYTES - start, to - offset);
-      if (length == BLOCK_BYTES) {
-        // A long range would flush the cache.
-        readBlock(offset >>> BLOCK_SHIFT, bytes, offset - from);
-      } else {
-        System.arraycopy(getBlock(offset >>> BLOCK_SHIFT), start, bytes, offset - from, length);
-      }
-      offset += length;
+      int length = Math.min(PAGE_BYTES - (offset & PAGE_MASK), to - offset);
+      offset +=
+          tryCopyPooledBytes(offset, bytes, offset - from, length)
+              ? length
+              : copyFromBlock(offset, bytes, offset - from, length);
     }
     return bytes;
   }
 
-  /** Verifies the pages of a range whose block checksums are not cached. */
+  /** Verifies the pages of a range that are not pooled and have no cached block checksums. */
   public void preloadChecksums(int from, int to) {
     for (int page = from / PAGE_BYTES; page < Math.ceilDiv(to, PAGE_BYTES); page++) {
-      var _ = getBlockChecksums(page);
+      if (!tryPoolPage(page, 0)) {
+        var _ = getBlockChecksums(page);
+      }
     }
   }
 
@@ -206,6 +234,7 @@ public final class SegmentInput implements Closeable {
 
   @Override
   public void close() {
+    pooledPages.close();
     arena.close();
   }
 
@@ -240,6 +269,54 @@ public final class SegmentInput implements Closeable {
     return trailer;
   }
 
+  /** The range must lie within one page. */
+  private boolean tryCopyPooledBytes(int offset, byte[] target, int targetOffset, int length) {
+    int page = offset >>> PagePool.PAGE_SHIFT;
+    long entry = pooledPages.findEntry(page);
+    if (entry == PagePool.NO_ENTRY) {
+      return false;
+    }
+    PagePool.copyBytes(entry, offset & PAGE_MASK, target, targetOffset, length);
+    return pooledPages.isCurrent(page, entry);
+  }
+
+  /** Stops at the end of the block, and returns the number of copied bytes. */
+  private int copyFromBlock(int offset, byte[] target, int targetOffset, int maxLength) {
+    int start = offset & (BLOCK_BYTES - 1);
+    int length = Math.min(BLOCK_BYTES - start, maxLength);
+    if (length == BLOCK_BYTES) {
+      // A long range would flush the cache.
+      readBlock(offset >>> BLOCK_SHIFT, target, targetOffset);
+    } else {
+      System.arraycopy(getBlock(offset >>> BLOCK_SHIFT), start, target, targetOffset, length);
+    }
+    return length;
+  }
+
+  /** Adds {@code missCost} to an absent page, and returns whether the pool holds the page. */
+  private boolean tryPoolPage(int page, int missCost) {
+    if (pooledPages.findEntry(page) != PagePool.NO_ENTRY) {
+      return true;
+    }
+    int totalCost = missCosts[page] + missCost;
+    boolean isAdmitted = totalCost > ADMISSION_COST || PagePool.hasFreeFrame();
+    missCosts[page] = (short) (isAdmitted ? 0 : totalCost);
+    return isAdmitted && pooledPages.tryLoadPage(page, frame -> loadPage(page, frame));
+  }
+
+  /** The last page is padded with zeros. */
+  private void loadPage(int page, MemorySegment frame) {
+    int length = Math.min(PAGE_BYTES, bodyLength - page * PAGE_BYTES);
+    ByteBuffer copy = frame.asByteBuffer().limit(length);
+    try {
+      copy.put(0, mapping, page * PAGE_BYTES, length);
+      frame.asSlice(length).fill((byte) 0);
+      checkPage(page, SegmentOutput.computeChecksum(copy) == pageChecksums[page]);
+    } catch (InternalError fault) {
+      throw createReadFailure(path, fault);
+    }
+  }
+
   /** {@code block} must contain {@code offset}. */
   private long readLong(byte[] block, int offset) {
     int start = offset & (BLOCK_BYTES - 1);
@@ -258,7 +335,11 @@ public final class SegmentInput implements Closeable {
   /** The last block is padded with zeros. */
   private byte[] getBlock(int index) {
     byte[] block = VerifiedCache.BLOCKS.findValue(firstKey + index);
-    return block != null ? block : loadBlock(index);
+    if (block == null) {
+      return loadBlock(index);
+    }
+    var _ = tryPoolPage(index / BLOCKS_PER_PAGE, 1);
+    return block;
   }
 
   private byte[] loadBlock(int index) {
@@ -271,10 +352,14 @@ public final class SegmentInput implements Closeable {
 
   private void readBlock(int index, byte[] target, int targetOffset) {
     int page = index / BLOCKS_PER_PAGE;
+    int length = Math.min(BLOCK_BYTES, bodyLength - index * BLOCK_BYTES);
+    if (tryPoolPage(page, BLOCK_LOAD_COST)
+        && tryCopyPooledBytes(index * BLOCK_BYTES, target, targetOffset, length)) {
+      return;
+    }
     int expected =
         (int)
             BitUtil.VH_LE_INT.get(getBlockChecksums(page), index % BLOCKS_PER_PAGE * Integer.BYTES);
-    int length = Math.min(BLOCK_BYTES, bodyLength - index * BLOCK_BYTES);
     copyUnverified(index * BLOCK_BYTES, target, targetOffset, length);
     checkPage(page, computeChecksum(target, targetOffset, length) == expected);
   }
