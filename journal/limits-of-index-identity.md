@@ -43,7 +43,7 @@ The cost is a step in a documented failover: the user copies the documents and d
 | The documented remedy | Copy and delete, which works while the leader is dark | `force`, which also skips the drain and the check for an unlisted follower |
 | The simulator | `--local` follows the remedy. `--reunions` forces, and runs the mutants | Forcing in some seeds of `--local`, which would hide which of the two a sweep has tested |
 
-If the unfollow arrives after the leader has voted in a switchover, no cluster leads until an operator promotes one, as after any other lost vote.
+If the unfollow arrives after the leader has voted in a switchover, that leader resumes once its vote has expired ([liveness-2](bugs/liveness-2-leader-waits-for-abandoned-switchover.md)).
 
 ## A retained deletion ends after 12 hours, or on a full disk
 

@@ -18,11 +18,31 @@ final class ElectionTimer {
 
   private long leaseEndNanos;
   private long deferredUntilNanos;
+  private long votedAtNanos;
 
-  /** A new controller assumes that its predecessor has just granted a lease. */
+  /** The last vote has expired, and its candidate has since answered from the unchanged epoch. */
+  private boolean isVoteUnused;
+
+  /** A new controller assumes that its predecessor has just granted a lease, and voted. */
   ElectionTimer(long nowNanos) {
     leaseEndNanos = nowNanos + WriteLease.DURATION_NANOS;
     deferredUntilNanos = nowNanos;
+    votedAtNanos = nowNanos;
+  }
+
+  /** Call it for every granted vote, also a repeated one. */
+  void recordVote(long nowNanos) {
+    votedAtNanos = nowNanos;
+    isVoteUnused = false;
+  }
+
+  /** Call it if {@code request} was answered from the epoch of {@code cluster}. */
+  void recordAnswerInEpoch(ClusterInfo cluster, PeerRequest request) {
+    // The candidate counts a vote for at most one lease from before it was cast.
+    isVoteUnused |=
+        Leadership.hasResigned(cluster)
+            && request.cluster().equals(cluster.getFailover().getVotedFor())
+            && request.sentAtNanos() - votedAtNanos >= WriteLease.READ_DURATION_NANOS;
   }
 
   /** Gives the leader one more lease duration. */
@@ -44,10 +64,11 @@ final class ElectionTimer {
    * replace its epoch: it was restored, or a candidate that got a vote never took over.
    */
   boolean isTakeoverDue(ClusterInfo cluster, long highestVotedEpoch, long nowNanos) {
-    // A leader that voted cannot know whether its successor leads, so only an operator promotes it.
+    // A candidate that does not answer may lead, so only an operator then promotes its voter.
     boolean isAbandoned =
         Leadership.hasResigned(cluster)
             ? cluster.getFailover().getVotedFor().isEmpty()
+                || (Leadership.isLeader(cluster) && isVoteUnused)
             : Leadership.isLeader(cluster) && highestVotedEpoch > cluster.getEpoch();
     return isAbandoned && !Leadership.hasGroup(cluster) && nowNanos >= deferredUntilNanos;
   }

@@ -165,6 +165,7 @@ public final class FailoverAgent {
     }
     if (response.getEpoch() == cluster.getEpoch()) {
       peers.recordAnswerInEpoch(request.cluster(), nowNanos);
+      timer.recordAnswerInEpoch(cluster, request);
       if (Leadership.isLeader(cluster)) {
         completeness.recordResponse(transaction, request, nowNanos);
       }
@@ -357,6 +358,7 @@ public final class FailoverAgent {
       return;
     }
     response.setGranted(true);
+    timer.recordVote(nowNanos);
     if (Leadership.isLeader(before)) {
       ownGrant.releaseGrant(transaction, OwnGrant.describeGrant(before), nowNanos);
       if (leases.getTrustedUntilNanos(before) > nowNanos) {

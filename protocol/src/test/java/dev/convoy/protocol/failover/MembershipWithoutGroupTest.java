@@ -445,6 +445,57 @@ class MembershipWithoutGroupTest {
     assertThat(east.getInfo().getLeader()).isEqualTo("home");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderResumesOnceTheCandidateOfItsExpiredVoteAnswers(boolean restartsController) {
+    var home = new Cluster("home", "east");
+    Cluster east = startFollower("east");
+    runSeconds(5);
+    east.agent.requestPromotion(true, nowNanos);
+    while (!Leadership.hasResigned(home.getInfo())) {
+      runStep();
+    }
+    east.restartController();
+    if (restartsController) {
+      home.restartController();
+    }
+
+    east.acceptsRequests = false;
+    runSeconds(60);
+    assertThat(home.getInfo()).matches(Leadership::hasResigned);
+
+    east.acceptsRequests = true;
+    runSeconds(5);
+    assertThat(home.getInfo()).matches(info -> !Leadership.isHandingOver(info));
+    assertFollows(east, home);
+  }
+
+  @Test
+  void groupDoesNotHideAMemberThatWasPromotedBeforeIt() {
+    var home = new Cluster("home", "east", "west");
+    var east = new Cluster("east", "home", "west");
+    east.commit(transaction -> Following.join(transaction, "home"));
+    Cluster west = startFollower("west");
+    runSeconds(5);
+    assertThat(home.isIncomplete()).isFalse();
+    west.acceptsRequests = false;
+    west.sendsRequests = false;
+    west.agent.requestPromotion(false, nowNanos);
+    runSeconds(12);
+    assertThat(west.getInfo()).matches(Leadership::isLeader);
+
+    home.setGroup("home", "east", "west");
+    east.setGroup("home", "east", "west");
+    for (int second = 0; second < 20; second++) {
+      runSeconds(1);
+      assertThat(home.isIncomplete()).isTrue();
+    }
+
+    home.acceptLoss();
+    runSeconds(5);
+    assertThat(home.isIncomplete()).isFalse();
+  }
+
   private Cluster startFollowerOfOrders(Cluster home) {
     Cluster east = startFollower("east");
     runSeconds(5);
@@ -461,9 +512,13 @@ class MembershipWithoutGroupTest {
 
   private void runSeconds(int seconds) {
     for (long end = nowNanos + TimeUnit.SECONDS.toNanos(seconds); nowNanos < end; ) {
-      nowNanos += STEP_NANOS;
-      clusters.values().forEach(Cluster::tick);
+      runStep();
     }
+  }
+
+  private void runStep() {
+    nowNanos += STEP_NANOS;
+    clusters.values().forEach(Cluster::tick);
   }
 
   /** A cluster without shard copies, on a network without delay. */
@@ -471,14 +526,12 @@ class MembershipWithoutGroupTest {
     final ControllerFixture fixture;
     FailoverAgent agent;
     boolean acceptsRequests = true;
+    boolean sendsRequests = true;
     boolean completesHandover = true;
 
     Cluster(String name, String... remotes) {
       fixture = new ControllerFixture(name, 1, remotes);
-      agent =
-          fixture
-              .getController()
-              .compute(0, transaction -> new FailoverAgent(transaction, false, nowNanos));
+      restartController();
       commit(transaction -> Boots.beginBoot(transaction, true));
       clusters.put(name, this);
     }
@@ -489,6 +542,13 @@ class MembershipWithoutGroupTest {
 
     boolean isIncomplete() {
       return Completeness.mayLackWrites(getInfo());
+    }
+
+    void restartController() {
+      agent =
+          fixture
+              .getController()
+              .compute(0, transaction -> new FailoverAgent(transaction, false, nowNanos));
     }
 
     void boot() {
@@ -538,7 +598,7 @@ class MembershipWithoutGroupTest {
 
     private void sendRequest(PeerRequest request) {
       Cluster target = clusters.get(request.cluster());
-      if (target == null || !target.acceptsRequests) {
+      if (target == null || !target.acceptsRequests || !sendsRequests) {
         commit(transaction -> agent.handleResponse(transaction, request, null, nowNanos));
         return;
       }

@@ -215,6 +215,7 @@ public final class Leadership {
       }
       if (!hasGroup(current)) {
         UnfollowedIndexGuard.checkGroupEntry(transaction.getState());
+        MemberReports.distrustGrantsAtGroupEntry(transaction);
       }
     }
     boolean confirmed = !group.isEmpty() && isLeader(transaction.getCluster());

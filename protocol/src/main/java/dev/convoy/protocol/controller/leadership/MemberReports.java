@@ -164,6 +164,19 @@ public final class MemberReports {
     Completeness.markIncomplete(transaction);
   }
 
+  /**
+   * In a group, a majority's grants vouch for the other members. Before it, a member whose grant is
+   * missing may have been promoted without a vote, so an incomplete leader needs all reports again.
+   */
+  static void distrustGrantsAtGroupEntry(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (Leadership.isLeader(cluster) && Completeness.mayLackWrites(cluster)) {
+      for (String grantor : Members.listGrantors(cluster)) {
+        Members.updateMember(transaction, grantor, Member.Builder::clearRequiredRound);
+      }
+    }
+  }
+
   static void restartAfterMemberBoot(Transaction transaction, String name) {
     distrustGrantor(transaction, name);
     requestReport(transaction, name);
