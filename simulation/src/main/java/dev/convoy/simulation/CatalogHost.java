@@ -91,7 +91,11 @@ final class CatalogHost implements CatalogPoller.Effects {
     Consumer<Optional<CatalogResponse>> completion =
         response -> {
           if (!isCompleted.getAndSet(true)) {
-            process.submitTask(() -> handler.accept(process.controller, response));
+            process.submitTask(
+                () -> {
+                  handler.accept(process.controller, response);
+                  process.recordCatalogResponse();
+                });
           }
         };
     loop.schedule(REQUEST_TIMEOUT_NANOS, () -> completion.accept(Optional.empty()));

@@ -17,6 +17,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.leadership.Boots;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.failover.CatalogLeases;
 import dev.convoy.protocol.failover.LeadershipConfirmation;
 import java.util.ArrayList;
@@ -54,6 +55,10 @@ final class ControllerProcess {
   private final List<Runnable> commitCallbacks = new ArrayList<>();
   private @Nullable MetadataDelta uncommittedDelta;
   private ClusterState committedState;
+
+  /** The states of the next delta that directly follow an update from the leader's catalog. */
+  private final List<ClusterState> mirroredStates = new ArrayList<>();
+
   private boolean deposed;
   private boolean losesCommands;
 
@@ -246,15 +251,24 @@ final class ControllerProcess {
     failover.tick();
     MetadataDelta delta = controller.takeDelta();
     uncommittedDelta = delta;
+    List<ClusterState> intermediateStates = List.copyOf(mirroredStates);
+    mirroredStates.clear();
     List<Runnable> callbacks = new ArrayList<>(commitCallbacks);
     commitCallbacks.clear();
     if (delta == null) {
       drainTasks(callbacks);
     } else {
-      world.retention.checkDelta(committedState, delta);
+      world.retention.checkDelta(committedState, intermediateStates, delta);
       loop.schedule(
           world.scheduler.sampleNanos(MILLISECOND, 30 * MILLISECOND),
           () -> finishCommit(delta, callbacks));
+    }
+  }
+
+  /** Call it after each response to a poll of another cluster's catalog. */
+  void recordCatalogResponse() {
+    if (!Leadership.isLeader(controller.getState().cluster())) {
+      mirroredStates.add(controller.getState());
     }
   }
 

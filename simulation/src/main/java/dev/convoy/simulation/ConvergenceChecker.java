@@ -44,7 +44,10 @@ record ConvergenceChecker(World world) {
         .flatMap(region -> region.machines.stream())
         .filter(machine -> !isIdle(machine.getProcess()))
         .findFirst()
-        .map(machine -> "copies do not become idle on " + machine);
+        .map(
+            machine ->
+                "copies do not become idle on %s: %s"
+                    .formatted(machine, listActiveShards(machine.getProcess())));
   }
 
   /**
@@ -57,7 +60,9 @@ record ConvergenceChecker(World world) {
       if (!state.streams().equals(leader.streams())
           || !state.shards().keySet().equals(leader.shards().keySet())
           || state.cluster().getEpoch() != leader.cluster().getEpoch()) {
-        return Optional.of("the catalog differs from the leader's in " + region);
+        return Optional.of(
+            "the catalog differs from the leader's in %s; only one of them has the shards %s"
+                .formatted(region, listUnsharedShards(state, leader)));
       }
       if (state.nodes().values().stream().filter(NodeInfo::getAlive).count()
           < region.machines.size()) {
@@ -172,6 +177,16 @@ record ConvergenceChecker(World world) {
     Region leader = world.findLeader();
     return Optional.ofNullable(leader.getState().shards().get(shardId))
         .map(placement -> leader.findCopy(placement.getPrimary(), shardId));
+  }
+
+  private static List<ShardId> listActiveShards(@Nullable NodeProcess process) {
+    return process == null ? List.of() : process.listActiveShards();
+  }
+
+  private static List<ShardId> listUnsharedShards(ClusterState first, ClusterState second) {
+    return Stream.concat(first.shards().keySet().stream(), second.shards().keySet().stream())
+        .filter(shard -> first.shards().containsKey(shard) != second.shards().containsKey(shard))
+        .toList();
   }
 
   private static boolean isIdle(@Nullable NodeProcess process) {

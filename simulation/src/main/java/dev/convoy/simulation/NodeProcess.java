@@ -158,6 +158,10 @@ final class NodeProcess implements ReplicationHost {
   }
 
   /** Returns whether no copy is active, or holds the log back. */
+  List<ShardId> listActiveShards() {
+    return replication == null ? List.of() : replication.listActiveShards();
+  }
+
   boolean isIdle() {
     return replication != null
         && replication.listActiveShards().isEmpty()

@@ -87,8 +87,14 @@ final class RetentionWorkload {
     CatalogWorkload.scheduleTasks(world, isActive, process -> runCommand(process, commands));
   }
 
-  /** Call it at the moment at which a controller takes {@code delta}, before its commit. */
-  void checkDelta(ClusterState previous, MetadataDelta delta) {
+  /**
+   * Call it at the moment at which a controller takes {@code delta}, before its commit.
+   *
+   * @param mirroredStates the states within {@code delta} that end a step. Mirroring may shorten
+   *     the retention of a followed index, and a promotion or an unfollow in the same delta may
+   *     not.
+   */
+  void checkDelta(ClusterState previous, List<ClusterState> mirroredStates, MetadataDelta delta) {
     long nowNanos = world.scheduler.getNowNanos();
     for (IndexInfo index : delta.getIndicesList()) {
       creationNanos.putIfAbsent(index.getUuid(), nowNanos);
@@ -98,7 +104,13 @@ final class RetentionWorkload {
     }
     if (world.scenario.changesPolicies()
         && delta.getIndicesCount() + delta.getResourcesCount() > 0) {
-      checkStep(previous.omitDeletedIndices(), previous.apply(delta).omitDeletedIndices());
+      ClusterState before = previous.omitDeletedIndices();
+      for (ClusterState mirrored : mirroredStates) {
+        ClusterState after = mirrored.omitDeletedIndices();
+        checkStep(before, after);
+        before = after;
+      }
+      checkStep(before, previous.apply(delta).omitDeletedIndices());
     }
     for (IndexInfo index : previous.listIndicesDeletedBy(delta)) {
       if (index.hasFollow()) {
