@@ -1,9 +1,10 @@
-# identity-11: a former leader keeps an index that its successor has merged and expired
+# identity-11: a former leader keeps an index that its successor has merged and removed
 
-Status: suspected
+Status: fixed
 
-- **Found by** the simulator, with seed 96000488 of `--local`. It was not run on real processes. Kind: stall, and a follower that lists an expired index.
-- **Trigger.** A leader with a partial catalog merges a former leader's tail of a plain index. The index expires before that cluster has mirrored the new catalog.
-- **How it shows.** The former leader keeps the index without an upstream, and its copies never become idle.
-- **Cause.** `CatalogMirror.wasKnownToLeader` finds no evidence: an expiry has no tombstone, the index was not listed in this epoch, and the marks of a partial catalog prove nothing. It keeps the index, which may hold the only copy of a write.
-- **Not tried.** Counting the leader's completed adoption of this cluster's catalog as that evidence. It must not apply to a restricted follower or an excluded member, whose tails were never merged.
+- **Found by** the simulator, with seed 96000488 of `--local` on uncommitted code, and 111000772 of `--reunions` at 7c4828c5. It was not run on real processes. Kind: stall, and a follower that lists a deleted index.
+- **Trigger.** A leader with a partial catalog merges a former leader's tail of an index. The index expires or is deleted before that cluster has mirrored the new catalog.
+- **How it showed.** The former leader keeps the index without an upstream, and its copies never become idle.
+- **Cause.** `CatalogMirror.wasKnownToLeader` found no evidence. The index was not listed in this epoch, the marks of a partial catalog prove nothing, and the tombstone of such a leader can spare earlier epochs.
+- **Fix.** The leader's merge of this cluster's catalog is that evidence, for the indices that the merged marks cover. A restricted follower, and a member whose catalog is outstanding, have none. No cost.
+- **Test.** `RetainedDeletionsTest.formerLeaderRemovesAnIndexThatAPartialLeaderHasMergedAndDeleted`. The first seed no longer reproduces on any commit that was tried.

@@ -236,8 +236,14 @@ public final class CatalogMirror {
 
   private List<IndexInfo> listDeletedIndices(boolean isSnapshot) {
     List<IndexInfo> deleted = new ArrayList<>();
+    // A delta can list another copy of an index that was kept because the leader may adopt it.
     for (long uuid :
-        isSnapshot ? transaction.getState().indices().keySet() : update.getRemovedIndicesList()) {
+        isSnapshot
+            ? transaction.getState().indices().keySet()
+            : Stream.concat(
+                    update.getRemovedIndicesList().stream(), updatedIndices.keySet().stream())
+                .distinct()
+                .toList()) {
       IndexInfo index = findFollowedIndex(uuid);
       IndexInfo remote = updatedIndices.get(uuid);
       if (index != null
@@ -259,7 +265,24 @@ public final class CatalogMirror {
         || PendingDeletions.findTombstone(transaction.getState(), index).isPresent()
         || ExpiredGenerations.wasKnown(updatedStreams.get(index.getStream()), index)
         || (CatalogMarks.covers(leader.getCatalog().getSeenVersionsMap(), index.getOrigin())
-            && !leader.getCatalog().getPartial());
+            && !leader.getCatalog().getPartial())
+        || wasReportedToLeader(index);
+  }
+
+  /**
+   * Returns whether the leader has merged this cluster's catalog, with {@code index} in it. It has
+   * then adopted the index or known of its deletion, even if it had skipped others as a follower.
+   */
+  private boolean wasReportedToLeader(IndexInfo index) {
+    String name = transaction.getCluster().getName();
+    IndexOrigin origin = index.getOrigin();
+    return FeatureLevel.SAFETY_RULES.isActive(leader)
+        && !leader.getCatalog().getHasLimitedScope()
+        && MemberReports.getRound(leader, name) > 0
+        && !leader.getFailover().getUnadoptedClustersList().contains(name)
+        && origin.getVersion() > 0
+        && CatalogMarks.coversReader(
+            leader.getCatalog(), name, Map.of(CatalogMarks.formatKey(origin), origin.getVersion()));
   }
 
   /**

@@ -233,15 +233,21 @@ public final class RetainedDeletions {
             .anyMatch(member -> !MemberReports.isExcluded(cluster, member))) {
       return true;
     }
+    // A holder that has since mirrored another leader can lack the mark of its own deletion. Any
+    // catalog of its current branch then shows a member that the index is gone.
+    IndexOrigin awaited =
+        CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), deletion.getOrigin())
+            ? deletion.getOrigin()
+            : CatalogMarks.getBranchStart(cluster).toBuilder().setVersion(1).build();
     long holderCount =
         Members.listGrantors(cluster).stream()
-            .filter(member -> transaction.isMirroredBy(member, deletion.getOrigin()))
+            .filter(member -> transaction.isMirroredBy(member, awaited))
             .count();
     boolean isHeldByMajority =
         Leadership.hasGroup(cluster) && holderCount >= cluster.getFailover().getGroupCount() / 2;
     return (deletion.getIsExpiry() || !isHeldByMajority)
         && !listPossibleSuccessors(cluster).stream()
-            .allMatch(member -> transaction.isMirroredBy(member, deletion.getOrigin()));
+            .allMatch(member -> transaction.isMirroredBy(member, awaited));
   }
 
   public static List<String> listPossibleSuccessors(ClusterInfo cluster) {

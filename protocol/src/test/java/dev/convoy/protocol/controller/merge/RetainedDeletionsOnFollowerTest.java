@@ -3,7 +3,10 @@ package dev.convoy.protocol.controller.merge;
 import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Unfollow;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
 import dev.convoy.protocol.controller.following.CatalogMirror;
@@ -49,6 +52,23 @@ class RetainedDeletionsOnFollowerTest extends TwoClusterTestCase {
         transaction -> CatalogMirror.apply(transaction, west.exportCatalog(knownVersion, "home")));
 
     assertThat(home.getState().indices()).doesNotContainKey(uuid);
+  }
+
+  @Test
+  void unfollowedCopyThatTheLeaderAdoptsLaterReplacesTheRetainedOne() {
+    long createdVersion = home.getState().shards().get(new ShardId(uuid, 0)).getCreatedVersion();
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    east.promote(3);
+    west.promote(4);
+    exchangeCatalogs(west, home);
+    assertThat(home.getState().listDeletedIndices()).hasSize(1);
+
+    int knownVersion = west.listStates().size() - 1;
+    west.adopt(east);
+    home.update(
+        transaction -> CatalogMirror.apply(transaction, west.exportCatalog(knownVersion, "home")));
+
+    assertThat(home.getShard("orders").getCreatedVersion()).isGreaterThan(createdVersion);
   }
 
   @Test

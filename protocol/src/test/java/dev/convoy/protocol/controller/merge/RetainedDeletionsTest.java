@@ -271,6 +271,51 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     assertThat(east.getState().findIndex(uuid)).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerLeaderRemovesAnIndexThatAPartialLeaderHasMergedAndDeleted(boolean isExpiry) {
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    east.update(transaction -> Members.updateMember(transaction, "home", member -> member));
+    home.update(
+        transaction ->
+            transaction.updateCluster(cluster -> cluster.getCatalogBuilder().setPartial(true)));
+    east.promote(2);
+    east.adopt(home);
+    recoverTailOfHome();
+    if (isExpiry) {
+      east.update(
+          transaction -> Retention.removeExpiredIndex(transaction, east.getIndex("orders")));
+    } else {
+      east.deleteIndex("orders");
+    }
+
+    exchangeCatalogs(east, home);
+
+    assertThat(home.getState().indices()).isEmpty();
+  }
+
+  @Test
+  void leaderThatHasLostTheMarkOfItsDeletionReleasesTheCopies() {
+    home.deleteIndex("orders");
+    home.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster ->
+                    cluster
+                        .getCatalogBuilder()
+                        .putAllSeenVersions(
+                            east.getState().cluster().getCatalog().getSeenVersionsMap())));
+    home.promote(2);
+    home.create("other");
+    home.advance(Duration.ofSeconds(1));
+    assertRetained();
+
+    exchangeCatalogs(home, east);
+    home.advance(Duration.ofSeconds(1));
+
+    assertThat(home.getState().listDeletedIndices()).isEmpty();
+  }
+
   @Test
   void unfollowedCopyThatIsPromotedAfterTheDeletionReplacesTheRetainedOne() {
     long createdVersion = home.getShard("orders").getCreatedVersion();
