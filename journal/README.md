@@ -27,6 +27,7 @@ The [manual](../README.md#manual) describes today's.
 | [checkpoint-tokens](checkpoint-tokens.md) | Tokens of absent indices |
 | [retention-leases](retention-leases.md) | Keeping history for a paused follower |
 | [transport](transport.md) | Connections, compression and failure detection |
+| [one-slow-node](one-slow-node.md) | Freshness, packing delays and hedges while one node is slow |
 | [packed-frames](packed-frames.md) | Fewer bytes between zones and regions |
 | [lossy-links](lossy-links.md) | Following over a link that loses packets |
 | [indexing-per-region](indexing-per-region.md) | Whether every copy indexes, or one per region |

@@ -26,8 +26,8 @@ Ages differ by shard, because shards have different voters. One answer carries t
 more than 700 ms older than the freshest is switched off with a message of its own, so that one
 leaderless shard does not age the rest.
 
-A time counts once the copy has applied the end that came with it. The copy keeps the oldest unreached
-mark and drops newer ones: a copy that always lags a little would otherwise never reach any.
+A time counts once the copy has applied the end that came with it. The copy always keeps the oldest unreached
+mark: a copy that always lags a little would otherwise never reach any. [one-slow-node](one-slow-node.md) added the newest marks, and vouches for lagging shards.
 
 A new backing index has nobody's word for one round trip, which would fail fresh reads at every
 rollover. It starts with the freshness of the last catalog that lacked it, since no write to it can be

@@ -14,10 +14,8 @@ Found by a model tester at commit 034bf420. Kind: hang. Trigger: ordinary fault.
 
 ## Fix
 
-The node hands its primaries over, as in stalls-3. Fresh reads fail for the seconds until it has. The rule also covers fsyncs of 5 s.
-
-Not done: vouching for a committed end that the primary has not applied. It would shorten that interval, but change the rule on which every
-fresh read depends.
+The node hands its primaries over, as in stalls-3. The rule also covers fsyncs of 5 s. Until then it
+[vouches for its committed end](../one-slow-node.md), which it need not have applied.
 
 ## Cost
 

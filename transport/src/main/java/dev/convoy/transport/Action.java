@@ -33,6 +33,7 @@ public enum Action {
   SCROLL_POSITION(24, Purpose.SEARCH, false),
   SEARCH_SAMPLES(25, Purpose.SEARCH, false),
   CANCEL_READ(70, Purpose.SEARCH, false),
+  READ_PROGRESS(71, Purpose.SEARCH, false),
   PINNED_MAPPINGS(26, Purpose.SEARCH, false),
 
   NODE_OVERVIEW(50, Purpose.ADMINISTRATION, false),

@@ -14,8 +14,11 @@ public record FreshnessPromise(
   public static final FreshnessPromise NONE =
       new FreshnessPromise(Freshness.UNBOUNDED, false, false);
 
-  /** A copy that is at most this far behind is healthy, and a read waits for it to catch up. */
-  private static final long HEALTHY_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /**
+   * A read waits for a copy or a catalog that is at most this far behind. That covers the election
+   * of a Raft leader followed by that of a primary, during which no copy gets fresher.
+   */
+  private static final long MAX_AWAITED_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   public boolean limitsStaleness() {
     return maxStalenessNanos != Freshness.UNBOUNDED;
@@ -55,7 +58,7 @@ public record FreshnessPromise(
       case HISTORY_GONE, INCOMPLETE -> false;
       case UNCONFIRMED -> true;
       case TOO_STALE ->
-          waitsForLaggingCopy || freshness.stalenessNanos() <= HEALTHY_STALENESS_NANOS;
+          waitsForLaggingCopy || freshness.stalenessNanos() <= MAX_AWAITED_STALENESS_NANOS;
       case BEFORE_CHECKPOINT -> !freshness.stale();
     };
   }

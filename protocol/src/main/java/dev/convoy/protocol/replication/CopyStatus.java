@@ -1,6 +1,8 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.ClusterInfo;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class CopyStatus {
   /** The freshness of a copy that nobody has vouched for. */
   public static final long NEVER = Long.MIN_VALUE;
+
+  private static final int MAX_PENDING_MARKS = 16;
 
   private volatile long readableEnd = Long.MAX_VALUE;
   private volatile long knownCommittedEnd;
@@ -21,16 +25,20 @@ public final class CopyStatus {
   private long activatedTerm;
   private long inheritedEnd;
 
-  // Writes acknowledged before freshAtNanos are applied. Those acknowledged before pendingAtNanos
-  // are below pendingEnd.
+  // Writes acknowledged before freshAtNanos are applied.
   private long freshAtNanos = NEVER;
-  private long pendingAtNanos = NEVER;
-  private long pendingEnd;
+
+  /** The marks whose ends were not yet applied at the last recording, oldest first. */
+  private final List<Mark> pendingMarks = new ArrayList<>(0);
+
   private long minFreshAtNanos = NEVER;
   private @Nullable IdleGroup idleGroup;
   private @Nullable AtomicLong watcher;
 
   private final Runnable activationListener;
+
+  /** Every write acknowledged before {@code atNanos} is below {@code end}. */
+  private record Mark(long atNanos, long end) {}
 
   private record UpstreamMatch(long term, long baseIncarnation) {}
 
@@ -109,7 +117,7 @@ public final class CopyStatus {
    * @param end at least the applied end at the time of the call
    */
   public synchronized long getFreshAtNanos(long end) {
-    long atNanos = end >= pendingEnd ? Math.max(freshAtNanos, pendingAtNanos) : freshAtNanos;
+    long atNanos = findReachedAtNanos(end);
     if (idleGroup != null) {
       atNanos = Math.max(atNanos, idleGroup.getFreshAtNanos());
     }
@@ -157,20 +165,40 @@ public final class CopyStatus {
     notifyWatcher();
   }
 
+  /**
+   * A copy that cannot apply, because its own disk is slow, still keeps the newest marks for its
+   * feeds. It also keeps the oldest, or a copy that always lags would never reach one.
+   */
   synchronized void recordFreshness(long atNanos, long end, long appliedEnd) {
-    // Replacing an unreached mark would keep a lagging copy from ever reaching one.
-    if (appliedEnd >= pendingEnd) {
-      freshAtNanos = Math.max(freshAtNanos, pendingAtNanos);
-      pendingAtNanos = atNanos;
-      pendingEnd = end;
+    freshAtNanos = findReachedAtNanos(appliedEnd);
+    while (!pendingMarks.isEmpty() && pendingMarks.getFirst().end <= appliedEnd) {
+      pendingMarks.removeFirst();
+    }
+    if (end <= appliedEnd) {
+      freshAtNanos = Math.max(freshAtNanos, atNanos);
+    } else if (pendingMarks.isEmpty() || atNanos > pendingMarks.getLast().atNanos) {
+      if (pendingMarks.size() == MAX_PENDING_MARKS) {
+        pendingMarks.remove(1);
+      }
+      pendingMarks.add(new Mark(atNanos, end));
     }
   }
 
-  /** Forgets an unreached mark: the next source may log other operations at those positions. */
+  /** Forgets the unreached marks: the next source may log other operations at those positions. */
   synchronized void discardPendingFreshness(long appliedEnd) {
     freshAtNanos = getFreshAtNanos(appliedEnd);
-    pendingAtNanos = NEVER;
-    pendingEnd = 0;
+    pendingMarks.clear();
+  }
+
+  private long findReachedAtNanos(long end) {
+    long atNanos = freshAtNanos;
+    for (int index = 0; index < pendingMarks.size(); index++) {
+      Mark mark = pendingMarks.get(index);
+      if (mark.end <= end) {
+        atNanos = Math.max(atNanos, mark.atNanos);
+      }
+    }
+    return atNanos;
   }
 
   synchronized void allowReadsFrom(long end) {

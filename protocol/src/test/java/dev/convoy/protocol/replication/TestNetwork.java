@@ -34,8 +34,11 @@ final class TestNetwork {
 
   private final Map<String, TestNode> nodes = new LinkedHashMap<>();
   private final Queue<Runnable> deliveries = new ArrayDeque<>();
+  private final Queue<DelayedDelivery> delayedDeliveries = new ArrayDeque<>();
   private final ReplicationSettings settings;
   private long nowNanos;
+
+  private record DelayedDelivery(long dueNanos, Runnable task) {}
 
   TestNetwork(ReplicationSettings settings) {
     this.settings = settings;
@@ -45,10 +48,21 @@ final class TestNetwork {
     return new TestNode(name);
   }
 
+  TestNode getNode(String name) {
+    return nodes.get(name);
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
   void advanceTime(Duration duration) {
     for (long endNanos = nowNanos + duration.toNanos(); nowNanos < endNanos; ) {
       nowNanos += ReplicationNode.TICK_INTERVAL.toNanos();
       nodes.values().forEach(node -> node.replication.tick());
+      while (!delayedDeliveries.isEmpty() && delayedDeliveries.element().dueNanos <= nowNanos) {
+        deliveries.add(delayedDeliveries.remove().task);
+      }
       do {
         while (!deliveries.isEmpty()) {
           deliveries.remove().run();
@@ -58,7 +72,7 @@ final class TestNetwork {
     }
   }
 
-  /** A node whose address is its name, on a network without delay. */
+  /** A node whose address is its name. */
   final class TestNode {
     final String name;
     final ReplicationNode replication;
@@ -67,6 +81,10 @@ final class TestNetwork {
     boolean isDiskFull;
     boolean isStoreDown;
     boolean dropsSentFrames;
+
+    /** All delayed nodes must have the same value. */
+    Duration sendDelay = Duration.ZERO;
+
     int deletedCopyCount;
     int sentFrameCount;
 
@@ -125,6 +143,16 @@ final class TestNetwork {
       ClusterInfo.Builder cluster = state.cluster().toBuilder();
       cluster.getLeadershipBuilder().setBaseIncarnation(incarnation);
       applyDelta(MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(cluster));
+    }
+
+    void setUpstream(int shard, String address) {
+      ShardPlacement.Builder placement = state.shards().get(new ShardId(1, shard)).toBuilder();
+      placement.getUpstreamBuilder().setTransportAddress(address);
+      applyDelta(
+          MetadataDelta.newBuilder()
+              .setBaseVersion(state.version())
+              .setVersion(state.version() + 1)
+              .addShards(placement));
     }
 
     void startTerm(long term, String primary) {
@@ -242,8 +270,12 @@ final class TestNetwork {
           sentFrameCount++;
           var sender = new Sender(name, name, (boolean) arguments[1], FollowScope.UNLIMITED);
           ReplicationNode receiver = nodes.get((String) arguments[0]).replication;
+          Runnable delivery = () -> receiver.onFrame(sender, (byte[]) arguments[2]);
           yield dropsSentFrames
-              || deliveries.add(() -> receiver.onFrame(sender, (byte[]) arguments[2]));
+              || (sendDelay.isZero()
+                  ? deliveries.add(delivery)
+                  : delayedDeliveries.add(
+                      new DelayedDelivery(nowNanos + sendDelay.toNanos(), delivery)));
         }
         case "report",
             "close",

@@ -93,6 +93,7 @@ final class ShardContext {
             executors.createFixedPool("packer", 1),
             this::findDecoder,
             budgets.packingBytes,
+            System::nanoTime,
             writeStages);
     applies = new BatchingExecutor(loop, workers);
     completions = new BatchingExecutor(loop, executors.requestWorkers);

@@ -155,6 +155,20 @@ class FramePackingTest {
     assertThat(network).map(Message::action).containsExactly(Action.FOLLOW_PACKED, Action.FOLLOW);
   }
 
+  @Test
+  void frameThatHasWaitedForThePackerIsSentUnpackedAndTheChannelContinues() {
+    followBatches(2);
+    SourceFrame late = createFrame(followSessionId, createBatches(2));
+    leader.sendToFollower("primary", late, nowNanos);
+    advanceTime(FramePacking.MAX_QUEUE_DELAY.plusNanos(1));
+    packingTasks.remove().run();
+
+    Message message = network.remove();
+    assertThat(message.action).isEqualTo(Action.FOLLOW);
+    assertThat(message.payload).isEqualTo(late.bytes());
+    relayBatches(followBatches(2));
+  }
+
   private List<RecordBatch> followBatches(int count) {
     List<RecordBatch> batches = createBatches(count);
     SourceFrame frame = createFrame(followSessionId, batches);
@@ -201,6 +215,7 @@ class FramePackingTest {
         packingTasks::add,
         _ -> decoder,
         maxHeapBytes,
+        () -> nowNanos,
         new MonitorRegistry("test", "test").getWriteStages());
   }
 

@@ -10,6 +10,7 @@ import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.read.coordinator.CopySelector;
 import dev.convoy.server.read.coordinator.ReadCoordinator;
 import dev.convoy.server.read.coordinator.ReadDispatcher;
+import dev.convoy.server.read.coordinator.ReadProgress;
 import dev.convoy.server.read.coordinator.ReadRoutes;
 import dev.convoy.server.read.coordinator.RemoteCancellation;
 import dev.convoy.server.read.coordinator.RemoteReader;
@@ -70,6 +71,7 @@ public final class SearchModule implements Closeable {
             localReader,
             executor,
             new RemoteCancellation(transport, executor),
+            new ReadProgress(transport),
             new ShardSetCodec());
     var dispatcher =
         new ReadDispatcher(new CopySelector(nodeName, zone), localReader, remoteReader, executor);

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public record ReadCoordinator(
     MetadataService metadata, ReadDispatcher dispatcher, ReadExecutor executor) {
   private static final long RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long PARTIAL_RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SHORT_RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -312,9 +312,11 @@ public record ReadCoordinator(
             : failures.stream().allMatch(ShardFailure::isTransient));
   }
 
-  private static boolean mayRetry(ReadOptions options, SearchBudget budget) {
+  private boolean mayRetry(ReadOptions options, SearchBudget budget) {
     long windowNanos =
-        options.allowsPartialResults() ? PARTIAL_RETRY_WINDOW_NANOS : RETRY_WINDOW_NANOS;
+        options.allowsPartialResults() || executor.isShortOfPermits()
+            ? SHORT_RETRY_WINDOW_NANOS
+            : RETRY_WINDOW_NANOS;
     return System.nanoTime() - options.receivedNanos() < windowNanos
         && budget.getRemainingNanos() > 2 * computeRetryDelayNanos(options);
   }

@@ -30,8 +30,8 @@ import java.util.function.Function;
 
 /**
  * Reads each shard from one copy, with one request per node. Shards that a node cannot serve fail
- * over to other copies. If a node is slow, its shards are also read from other copies, and the
- * first complete outcome wins.
+ * over to other copies. If a read stalls, as {@link ReadProgress} defines, its shards are also read
+ * from other copies, and the first complete outcome wins.
  */
 public record ReadDispatcher(
     CopySelector selector,
@@ -40,13 +40,15 @@ public record ReadDispatcher(
     ReadExecutor executor) {
   private static final long FIRST_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** If two copies are slow, the search itself is probably expensive. */
+  /** If two copies stall, the cluster is probably overloaded. */
   private static final long LATER_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
 
   /** Fails only if the request itself is invalid. */
   <R> CompletableFuture<ReadOutcome<R>> dispatch(
       ClusterState state, NodeRequest<R> request, Preference preference, SearchBudget budget) {
-    return dispatch(new Attempt(state, preference, budget, Set.of(), false), request);
+    return dispatch(new Attempt(state, preference, budget, Set.of(), Set.of()), request);
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> dispatch(Attempt attempt, NodeRequest<R> request) {
@@ -114,29 +116,67 @@ public record ReadDispatcher(
   private <R> CompletableFuture<ReadOutcome<R>> readRemotely(
       Attempt attempt, String node, NodeRequest<R> request) {
     NodeInfo nodeInfo = Objects.requireNonNull(attempt.state.nodes().get(node));
-    CompletableFuture<ReadOutcome<R>> response =
-        remoteReader.read(nodeInfo, request, attempt.budget);
-    CompletableFuture<ReadOutcome<R>> outcome = addFailover(attempt, node, request, response);
-    Runnable hedge =
-        () -> {
-          selector.recordOverdueRequest(node, response);
-          var _ =
-              dispatch(attempt.exclude(node, true), request)
-                  .thenAccept(
-                      alternative -> {
-                        if (alternative.failures().isEmpty()) {
-                          outcome.complete(alternative);
-                        }
-                      });
-        };
     // The snapshots that a losing node pins stay until the point in time is closed or expires.
     long delayNanos =
-        attempt.isHedge || request.read() instanceof PinRead
+        !attempt.stalledNodes.isEmpty() || request.read() instanceof PinRead
             ? LATER_HEDGE_DELAY_NANOS
             : FIRST_HEDGE_DELAY_NANOS;
-    Timeout timer = executor.scheduleCoarsely(hedge, delayNanos);
-    var _ = response.whenComplete((_, _) -> timer.cancel());
+    var tracker = new ReadProgress.Tracker(System.nanoTime(), delayNanos);
+    CompletableFuture<ReadOutcome<R>> response =
+        remoteReader.read(nodeInfo, request, attempt.budget, tracker);
+    CompletableFuture<ReadOutcome<R>> outcome = addFailover(attempt, node, request, response);
+    runWhenStalled(
+        tracker,
+        response,
+        () -> {
+          selector.recordOverdueRequest(node, response);
+          hedgeRead(attempt.avoidStalledNode(node), request, outcome, delayNanos);
+        });
     return outcome;
+  }
+
+  private void runWhenStalled(
+      ReadProgress.Tracker tracker, CompletableFuture<?> response, Runnable action) {
+    long deadlineNanos = tracker.getStallDeadlineNanos();
+    Runnable check =
+        () -> {
+          if (tracker.getStallDeadlineNanos() != deadlineNanos) {
+            runWhenStalled(tracker, response, action);
+          } else if (!response.isDone()) {
+            action.run();
+          }
+        };
+    Timeout timer = executor.scheduleCoarsely(check, deadlineNanos - System.nanoTime());
+    var _ = response.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /**
+   * Completes {@code outcome} from other copies. They may be too stale until the stalled node has
+   * been replaced as their primary, so the hedge repeats while its failures are transient.
+   */
+  private <R> void hedgeRead(
+      Attempt attempt,
+      NodeRequest<R> request,
+      CompletableFuture<ReadOutcome<R>> outcome,
+      long retryDelayNanos) {
+    if (outcome.isDone() || attempt.budget.isCancelled()) {
+      return;
+    }
+    var _ =
+        dispatch(attempt, request)
+            .thenAccept(
+                alternative -> {
+                  if (alternative.failures().isEmpty()) {
+                    outcome.complete(alternative);
+                  } else if (alternative.failures().stream().allMatch(ShardFailure::isTransient)) {
+                    long nextDelayNanos =
+                        Math.max(
+                            retryDelayNanos, Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS));
+                    executor.scheduleCoarsely(
+                        () -> hedgeRead(attempt, request, outcome, nextDelayNanos),
+                        retryDelayNanos);
+                  }
+                });
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> addFailover(
@@ -164,7 +204,7 @@ public record ReadDispatcher(
                       failure -> selector.recordUnavailableCopy(failure.target().shardId(), node));
               List<ShardTarget> failed =
                   outcome.failures().stream().map(ShardFailure::target).toList();
-              return dispatch(attempt.exclude(node, false), request.withShards(failed, List.of()))
+              return dispatch(attempt.excludeNode(node), request.withShards(failed, List.of()))
                   .thenApply(outcome::applyFailover);
             });
   }
@@ -197,11 +237,21 @@ public record ReadDispatcher(
       Preference preference,
       SearchBudget budget,
       Set<String> triedNodes,
-      boolean isHedge) {
-    Attempt exclude(String node, boolean isSlow) {
-      Set<String> nodes = new HashSet<>(triedNodes);
-      nodes.add(node);
-      return new Attempt(state, preference, budget, nodes, isHedge || isSlow);
+      Set<String> stalledNodes) {
+    Attempt excludeNode(String node) {
+      return new Attempt(state, preference, budget, addNode(triedNodes, node), stalledNodes);
+    }
+
+    /** The copies that have failed so far may be able to answer by now. */
+    Attempt avoidStalledNode(String node) {
+      Set<String> nodes = addNode(stalledNodes, node);
+      return new Attempt(state, preference, budget, nodes, nodes);
+    }
+
+    private static Set<String> addNode(Set<String> nodes, String node) {
+      Set<String> extended = new HashSet<>(nodes);
+      extended.add(node);
+      return extended;
     }
   }
 }

@@ -37,6 +37,7 @@ public record RemoteReader(
     LocalReader localReader,
     ReadExecutor executor,
     RemoteCancellation cancellation,
+    ReadProgress progress,
     ShardSetCodec setCodec) {
   private static final int VERSION = 2;
 
@@ -53,15 +54,21 @@ public record RemoteReader(
         (peer, payload) -> {
           ByteReader input = openRequest(action, payload);
           long receivedNanos = System.nanoTime();
+          long readId =
+              payload[0] == CANCELLABLE_VERSION ? input.readVarLong() : RemoteCancellation.NO_ID;
           return cancellation.serveRead(
               peer,
-              payload[0] == CANCELLABLE_VERSION ? input.readVarLong() : RemoteCancellation.NO_ID,
+              readId,
               isCancelled ->
                   admitRead(
                       payload,
                       () ->
                           serveRead(
-                              parser.apply(input), payload[0], input, receivedNanos, isCancelled)));
+                              parser.apply(input),
+                              payload[0],
+                              input,
+                              receivedNanos,
+                              progress.addReporting(isCancelled, peer, readId, receivedNanos))));
         });
   }
 
@@ -86,15 +93,16 @@ public record RemoteReader(
 
   /** A small response to a read that an I/O thread sent completes on the transport's I/O thread. */
   <R> CompletableFuture<ReadOutcome<R>> read(
-      NodeInfo node, NodeRequest<R> request, SearchBudget budget) {
+      NodeInfo node, NodeRequest<R> request, SearchBudget budget, ReadProgress.Tracker tracker) {
     boolean isInline = request.read().isShort() && !executor.isSearchThread();
-    return sendRead(node, request, budget, false)
+    return sendRead(node, request, budget, tracker, false)
         .thenCompose(
             payload ->
                 payload.length > 0
                     ? CompletableFuture.completedFuture(payload)
                     : CompletableFuture.completedFuture(payload)
-                        .thenComposeAsync(_ -> sendRead(node, request, budget, true), executor))
+                        .thenComposeAsync(
+                            _ -> sendRead(node, request, budget, tracker, true), executor))
         .thenApply(
             payload -> {
               // The decoded result and the rendered response take as much again.
@@ -111,7 +119,11 @@ public record RemoteReader(
   }
 
   private CompletableFuture<byte[]> sendRead(
-      NodeInfo node, NodeRequest<?> request, SearchBudget budget, boolean includesShards) {
+      NodeInfo node,
+      NodeRequest<?> request,
+      SearchBudget budget,
+      ReadProgress.Tracker tracker,
+      boolean includesShards) {
     long timeoutNanos = Math.max(1, budget.getRemainingNanos());
     var output = new ByteWriter(INITIAL_BUFFER_BYTES);
     boolean usesNewVersion =
@@ -140,6 +152,7 @@ public record RemoteReader(
             Duration.ofNanos(timeoutNanos));
     if (usesNewVersion) {
       cancellation.watchRead(node, readId, budget, response);
+      progress.trackRead(readId, tracker, response);
     }
     return response;
   }

@@ -107,6 +107,13 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     return result;
   }
 
+  /**
+   * Returns whether reads that wait for a copy should leave their permits to those that can run.
+   */
+  public boolean isShortOfPermits() {
+    return permits.availablePermits() < MAX_ACTIVE_READS / 2;
+  }
+
   public boolean isSearchThread() {
     return scheduler.isSchedulerThread();
   }

@@ -200,7 +200,7 @@ public final class ReadCluster implements AutoCloseable {
                 .setMappingJson(Mapping.parse(index.getMappingJson()).merge(field).toJson()));
   }
 
-  void activateLatestLevel() {
+  public void activateLatestLevel() {
     metadata.applyDelta(
         MetadataDelta.newBuilder()
             .setCluster(

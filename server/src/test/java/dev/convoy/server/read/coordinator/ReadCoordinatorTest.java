@@ -32,13 +32,16 @@ import dev.convoy.transport.Action;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -80,14 +83,82 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
 
   @Test
   void hedgesAroundNodeThatNeverAnswers() throws IOException {
-    try (var silent = NettyTransport.start(TransportSettings.forLoopback("home", "b", "b"))) {
-      silent.registerRequestHandler(Action.SEARCH, (_, _) -> new CompletableFuture<>());
-      NodeInfo.Builder node = cluster.metadata.getState().nodes().get("b").toBuilder();
-      cluster.metadata.applyDelta(
-          MetadataDelta.newBuilder()
-              .addNodes(node.setTransportAddress(silent.getLocalPeer().address())));
+    try (var _ = replaceWithSilentNode("b")) {
       assertThat(searchStream("timeout=10m").listHitIds()).containsExactly("first");
     }
+  }
+
+  @Test
+  void repeatsHedgeUntilAnotherCopyIsFreshEnough() throws IOException {
+    try (var _ = replaceWithSilentNode("b")) {
+      cluster.listCopies(1).forEach(copy -> copy.stalenessNanos = TimeUnit.SECONDS.toNanos(4));
+      CompletableFuture<Response> response = startSearch("timeout=10m&max_staleness=0");
+      Copy copy = cluster.getCopy("c", 1);
+      Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> copy.accessCount.get() > 20);
+
+      copy.stalenessNanos = 0;
+
+      assertThat(response.join().listHitIds()).containsExactly("first");
+    }
+  }
+
+  @Test
+  void waitsForCopiesThatAreAsStaleAsAnElectionMakesThem() {
+    cluster.listCopies(1).forEach(copy -> copy.stalenessNanos = TimeUnit.SECONDS.toNanos(4));
+    CompletableFuture<Response> response = startSearch("max_staleness=2s");
+    waitUntilEveryCopyWasAsked(1);
+
+    cluster.getCopy("c", 1).stalenessNanos = 0;
+
+    assertThat(response.join().listHitIds()).containsExactly("first");
+  }
+
+  @Test
+  void doesNotHedgeALongReadThatMakesProgress() throws IOException {
+    cluster.activateLatestLevel();
+    int generationCount = 40;
+    for (int uuid = 2; uuid <= generationCount; uuid++) {
+      cluster.rollOver(uuid);
+      Copy copy = cluster.getCopy("b", uuid);
+      ShardIndex index = copy.index;
+      copy.index =
+          ReadCluster.createStub(
+              ShardIndex.class,
+              (method, _) -> {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+                return method.equals("acquireSnapshot") ? acquireSnapshot(index) : false;
+              });
+    }
+    IntSupplier countOtherAccesses =
+        () -> cluster.getCopy("a", 1).accessCount.get() + cluster.getCopy("c", 1).accessCount.get();
+
+    // On a busy machine the read can really stall, and is then rightly hedged.
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              int accessCount = countOtherAccesses.getAsInt();
+              assertThat(searchStream("").listHitIds()).containsExactly("first");
+              return countOtherAccesses.getAsInt() == accessCount;
+            });
+  }
+
+  private static Object acquireSnapshot(ShardIndex index) {
+    try {
+      return index.acquireSnapshot();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private NettyTransport replaceWithSilentNode(String name) throws IOException {
+    var silent = NettyTransport.start(TransportSettings.forLoopback("home", name, name));
+    silent.registerRequestHandler(Action.SEARCH, (_, _) -> new CompletableFuture<>());
+    NodeInfo.Builder node = cluster.metadata.getState().nodes().get(name).toBuilder();
+    cluster.metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addNodes(node.setTransportAddress(silent.getLocalPeer().address())));
+    return silent;
   }
 
   @Test
