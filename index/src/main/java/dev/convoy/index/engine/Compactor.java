@@ -6,6 +6,7 @@ import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.SealedContent;
 import dev.convoy.index.engine.segment.SealedSegment;
+import dev.convoy.index.engine.segment.SealedSegmentWriter;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.index.engine.tail.TailIndexer;
@@ -14,6 +15,7 @@ import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.model.Branch;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.merge.DocumentRecord;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +32,12 @@ import java.util.stream.Stream;
 /** Writes the sealed files that replace everything before one reset. */
 final class Compactor {
   private static final int PAGE_BYTES = 256 << 10;
+
+  /**
+   * The sources of one file of a generation. A plain index has smaller files, because each
+   * compaction rewrites those with a changed document.
+   */
+  private static final long MAX_GENERATION_FILE_BYTES = 1 << 30;
 
   private final ShardId shardId;
   private final ShardCapture capture;
@@ -64,13 +72,19 @@ final class Compactor {
   }
 
   void writeFiles(PrefixFiles files) throws IOException {
-    List<Source> sources = listSources();
+    boolean writesSearchIndexes = resources.isActive(Capability.SEARCH_INDEXES);
+    List<Source> sources = listSources(writesSearchIndexes);
+    long maxBytes =
+        writesSearchIndexes && !spec.keepsAllColumns()
+            ? MAX_GENERATION_FILE_BYTES
+            : MergeSelector.MAX_SEGMENT_BYTES;
     List<MergeSelector.Candidate> sizes = sources.stream().map(Source::size).toList();
 
     for (int from = 0; from < sources.size(); ) {
       int to =
           Math.max(
-              from + 1, resources.mergeSelector.findLargestEnd(sizes, from, Integer.MAX_VALUE));
+              from + 1,
+              resources.mergeSelector.findLargestEnd(sizes, from, Integer.MAX_VALUE, maxBytes));
       SegmentName first = sources.get(from).name;
       long end = sources.get(to - 1).name.end();
       if (to == from + 1 && isUnchanged(first)) {
@@ -86,7 +100,8 @@ final class Compactor {
     }
   }
 
-  private List<Source> listSources() {
+  /** Without the capability, a file's reader may have to rewrite it with all tokens in its heap. */
+  private List<Source> listSources(boolean writesSearchIndexes) {
     var sources = new ArrayList<Source>();
     for (CompactedSegment segment : capture.prefix().segments) {
       SealedSegment file = segment.file;
@@ -97,11 +112,17 @@ final class Compactor {
               new MergeSelector.Candidate(file.getSizeBytes(), file.getMaxValueCount(), false)));
     }
     for (Segment segment : capture.segments()) {
+      int valueCount =
+          writesSearchIndexes && segment.getMaxValueCount() > segment.getHistory().operationCount()
+              ? Math.max(
+                  segment.getHistory().operationCount(),
+                  SealedSegmentWriter.estimateValueCount(segment))
+              : segment.getMaxValueCount();
       sources.add(
           new Source(
               segment.getName(),
               segment,
-              MergeSelector.Candidate.of(segment, capture.deletions())));
+              new MergeSelector.Candidate(segment.getSizeBytes(), valueCount, false)));
     }
     return sources;
   }

@@ -3,7 +3,9 @@ package dev.convoy.index.engine;
 import dev.convoy.index.engine.segment.SegmentWriter;
 import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.MemoryBudget;
+import dev.convoy.model.format.Capability;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 
 /** The limits that the engines of one node share. Thread-safe. */
 public final class EngineResources {
@@ -24,6 +26,7 @@ public final class EngineResources {
 
   final WriteLimits writeLimits;
 
+  private final Predicate<Capability> isActive;
   private final Semaphore scratchEnginePermits = new Semaphore(MAX_SCRATCH_ENGINES, true);
 
   /** Creates resources that do not limit dictionaries. */
@@ -33,15 +36,23 @@ public final class EngineResources {
 
   public EngineResources(
       long loadedSegmentBytes, long segmentWriterBytes, MemoryBudget dictionaries) {
-    this(loadedSegmentBytes, segmentWriterBytes, dictionaries, new WriteLimits());
+    this(loadedSegmentBytes, segmentWriterBytes, dictionaries, new WriteLimits(), _ -> true);
   }
 
+  /** {@code isActive} tells which formats the cluster allows at the time of the call. */
   public EngineResources(
       long loadedSegmentBytes,
       long segmentWriterBytes,
       MemoryBudget dictionaries,
-      WriteLimits writeLimits) {
-    this(loadedSegmentBytes, segmentWriterBytes, dictionaries, writeLimits, Integer.MAX_VALUE);
+      WriteLimits writeLimits,
+      Predicate<Capability> isActive) {
+    this(
+        loadedSegmentBytes,
+        segmentWriterBytes,
+        dictionaries,
+        writeLimits,
+        isActive,
+        Integer.MAX_VALUE);
   }
 
   /**
@@ -53,16 +64,22 @@ public final class EngineResources {
       long segmentWriterBytes,
       MemoryBudget dictionaries,
       WriteLimits writeLimits,
+      Predicate<Capability> isActive,
       int maxMergedValueCount) {
+    this.isActive = isActive;
     this.writeLimits = writeLimits;
     this.dictionaries = dictionaries;
     loadedShards = new LoadedShardLimiter(loadedSegmentBytes);
-    segmentWriter = new SegmentWriter(segmentWriterBytes);
+    segmentWriter = new SegmentWriter(segmentWriterBytes, isActive);
     mergeSelector =
         new MergeSelector(Math.min(maxMergedValueCount, segmentWriter.getMaxValueCount()));
     // A value takes two or more bytes of a large source, and so four of a tail's estimate.
     maxTailBytes = Math.min(MAX_TAIL_BYTES, 4L * segmentWriter.getMaxValueCount());
     maxTailColumnBytes = Math.max(segmentWriterBytes, 2 * maxTailBytes);
+  }
+
+  boolean isActive(Capability capability) {
+    return isActive.test(capability);
   }
 
   /** Limits the temporary engines of rebuilds, each of which holds a tail and uses a core. */

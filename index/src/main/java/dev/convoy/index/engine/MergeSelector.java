@@ -17,7 +17,7 @@ final class MergeSelector {
 
   static final int MIN_SOURCE_COUNT = 6;
   private static final int MAX_SOURCE_COUNT = 32;
-  private static final long MAX_SEGMENT_BYTES = 256 << 20;
+  static final long MAX_SEGMENT_BYTES = 256 << 20;
 
   private final int maxValueCount;
 
@@ -79,13 +79,17 @@ final class MergeSelector {
 
   /** Returns the end of the longest range from {@code from} that fits one file. */
   int findLargestEnd(List<Candidate> segments, int from, int maxCount) {
+    return findLargestEnd(segments, from, maxCount, MAX_SEGMENT_BYTES);
+  }
+
+  int findLargestEnd(List<Candidate> segments, int from, int maxCount, long maxBytes) {
     long sizeBytes = 0;
     long valueCount = 0;
     int to = from;
     for (; to < segments.size() && to - from < maxCount; to++) {
       sizeBytes += segments.get(to).sizeBytes;
       valueCount += segments.get(to).maxValueCount;
-      if (sizeBytes > MAX_SEGMENT_BYTES || valueCount > maxValueCount) {
+      if (sizeBytes > maxBytes || valueCount > maxValueCount) {
         break;
       }
     }

@@ -46,6 +46,7 @@ class CompactionTest {
           Long.MAX_VALUE,
           new MemoryBudget("dictionaries", Long.MAX_VALUE),
           new WriteLimits(),
+          _ -> true,
           200);
 
   @TempDir Path directory;

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.document.Operation;
+import dev.convoy.index.engine.column.BlockImpacts;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.engine.column.ValueCursor;
 import dev.convoy.index.engine.segment.CommitVerifier;
@@ -53,6 +55,7 @@ final class SealedSegmentTest {
   @TempDir Path directory;
   private final List<Segment> hotSegments = new ArrayList<>();
   private final List<SealedSegment> sealedSegments = new ArrayList<>();
+  private boolean writesSearchIndexes = true;
 
   @AfterEach
   void releaseSegments() {
@@ -78,6 +81,15 @@ final class SealedSegmentTest {
     // The name has the checksum, so the bytes are independent of the sources' layout.
     assertThat(resealed.getName())
         .isEqualTo(sealSources(hotSegments, this::readHotRow, isDropped, "tag").getName());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,", "3,key", "5,number"})
+  void versionOneIsWrittenWithoutTheCapability(long seed, String sortField) throws IOException {
+    writesSearchIndexes = false;
+    sealingAndResealingPreserveTheKeptDocuments(seed, sortField);
+    byte[] file = Files.readAllBytes(sealedSegments.getLast().getName().resolvePath(directory));
+    assertThat(file[file.length - 3 * Integer.BYTES]).isEqualTo((byte) 1);
   }
 
   @Test
@@ -196,7 +208,9 @@ final class SealedSegmentTest {
             sortField,
             false,
             ENGINE_BLOCKS.iterator());
-    var name = new SegmentName(0, end, SealedSegmentWriter.writeFile(path, content), end);
+    var name =
+        new SegmentName(
+            0, end, SealedSegmentWriter.writeFile(path, content, writesSearchIndexes), end);
     Files.move(path, name.resolvePath(directory), StandardCopyOption.REPLACE_EXISTING);
     sealedSegments.add(SealedSegment.open(directory, name, RandomLog.SHARD_ID));
     return sealedSegments.getLast();
@@ -246,6 +260,9 @@ final class SealedSegmentTest {
         if (column.terms() != null) {
           visitPostings(column.terms(), collector);
         }
+        if (column.type() == ColumnType.TEXT) {
+          assertImpactsBoundTheDocuments(column);
+        }
       }
     }
     return entries;
@@ -287,6 +304,27 @@ final class SealedSegmentTest {
             List.of(term, postings.positions() == null ? -1 : postings.positions().get(index)));
       }
       assertThat(documents).isNotEmpty().hasSize(postings.docFreq());
+    }
+  }
+
+  private static void assertImpactsBoundTheDocuments(Column column) {
+    InvertedIndex terms = column.terms();
+    ValueCursor norms = column.documents().openCursor();
+    for (int id = 0; id < terms.getStatistics().termCount(); id++) {
+      InvertedIndex.Postings postings = terms.getPostings(id);
+      LongArray documents = postings.documents();
+      for (int index = postings.from(); index < postings.to(); index++) {
+        long document = documents.get(index);
+        int frequency =
+            documents.findLowerBound(index, postings.to(), document + 1)
+                - documents.findLowerBound(postings.from(), index, document);
+        int impact = (int) terms.getImpacts().get(index >>> BlockImpacts.BLOCK_SHIFT);
+        assertThat(norms.advanceExact((int) document)).isTrue();
+        assertThat(BlockImpacts.getMaxFrequency(impact))
+            .isGreaterThanOrEqualTo(Math.min(frequency, BlockImpacts.SATURATED_FREQUENCY));
+        assertThat(BlockImpacts.computeMinNorm(impact, frequency))
+            .isLessThanOrEqualTo((int) column.values().get(norms.getStart()) & 0xFF);
+      }
     }
   }
 }

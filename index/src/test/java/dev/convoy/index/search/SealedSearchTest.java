@@ -29,7 +29,7 @@ final class SealedSearchTest {
   private static final int DOCUMENT_COUNT = 12_000;
   private static final int TAG_COUNT = 400;
 
-  /** With this many terms, the ordinals are derived instead of stored. */
+  /** With this many terms, version 1 has the ordinals derived instead of stored. */
   private static final int WIDE_TAG_COUNT = 5_000;
 
   private static final long INCARNATION = 1L << 50;
@@ -65,11 +65,23 @@ final class SealedSearchTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({",false", "tag,false", "count,false", "weight,false", ",true"})
-  void sealedShardAnswersLikeAnUntouchedCopy(String sortField, boolean keepsAllColumns)
-      throws IOException {
+  @CsvSource({
+    ",false,true",
+    "tag,false,true",
+    "count,false,true",
+    "weight,false,true",
+    ",true,true",
+    ",false,false",
+    "tag,false,false",
+    "count,false,false",
+    "weight,false,false",
+    ",true,false"
+  })
+  void sealedShardAnswersLikeAnUntouchedCopy(
+      String sortField, boolean keepsAllColumns, boolean hasCapabilities) throws IOException {
     try (var untouched = SearchableShard.open(directory.resolve("untouched"));
-        var sealed = SearchableShard.open(directory.resolve("sealed"))) {
+        var sealed =
+            SearchableShard.openWithCapabilities(directory.resolve("sealed"), hasCapabilities)) {
       sealed.engine().apply(writeDocuments(untouched, WIDE_TAG_COUNT));
       sealShard(sealed, sortField, keepsAllColumns);
       // The second compaction reads the derived columns of the first.

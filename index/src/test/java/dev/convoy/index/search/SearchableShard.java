@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.index.write.InMemoryShard;
+import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.Json;
+import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
@@ -53,6 +56,19 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
 
   static SearchableShard open(Path directory) throws IOException {
     return open(directory, INDEX);
+  }
+
+  static SearchableShard openWithCapabilities(Path directory, boolean areActive)
+      throws IOException {
+    var resources =
+        new EngineResources(
+            Long.MAX_VALUE,
+            Long.MAX_VALUE,
+            new MemoryBudget("dictionaries", Long.MAX_VALUE),
+            new WriteLimits(),
+            _ -> areActive);
+    return new SearchableShard(
+        INDEX, ShardEngine.open(directory, new ShardId(INDEX.getUuid(), 0), resources));
   }
 
   static SearchableShard openWithMapping(Path directory, String mapping) throws IOException {

@@ -18,6 +18,9 @@ public enum Capability {
   /** A follower outside a group grants read leases of 8 s, and waits as long after a boot. */
   LONG_READ_LEASES(FeatureLevel.CAPABILITIES),
 
+  /** Segments have value orders and impacts, and sealed ones are in version 2. */
+  SEARCH_INDEXES(FeatureLevel.CAPABILITIES),
+
   /** An alias can have a write index, which makes its JSON an object. */
   WRITE_ALIASES(FeatureLevel.CAPABILITIES),
 

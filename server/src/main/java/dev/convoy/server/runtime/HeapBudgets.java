@@ -4,8 +4,10 @@ import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.segment.encoding.PagePool;
 import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.MemoryBudget;
+import dev.convoy.model.format.Capability;
 import dev.convoy.server.monitor.MonitorRegistry;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Divides one node's heap. The top-level shares add up to {@link #getTotalBytes}, which leaves room
@@ -164,9 +166,13 @@ public final class HeapBudgets {
   }
 
   /** Returns the limits for this node's engines. Each call starts a separate account. */
-  public EngineResources createEngineResources() {
+  public EngineResources createEngineResources(Predicate<Capability> isActive) {
     return new EngineResources(
-        loadedSegmentBytes, segmentWriterBytes, dictionaries, new WriteLimits(maxDocumentBytes));
+        loadedSegmentBytes,
+        segmentWriterBytes,
+        dictionaries,
+        new WriteLimits(maxDocumentBytes),
+        isActive);
   }
 
   public long getTotalBytes() {

@@ -74,7 +74,9 @@ final class ShardContext {
 
     VerifiedCache.configureCaches(budgets.verifiedCacheBytes);
     PagePool.configurePool(PagePool.selectCapacityBytes(budgets.heapBytes));
-    engineResources = budgets.createEngineResources();
+    engineResources =
+        budgets.createEngineResources(
+            capability -> capability.isActive(metadata.getState().cluster()));
     terms =
         new TermDirectory(
             directory.getTermsDirectory(),

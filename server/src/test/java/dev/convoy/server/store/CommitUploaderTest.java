@@ -21,7 +21,7 @@ class CommitUploaderTest {
   @Test
   void chunkThatChangesAfterTheVerificationIsNotUploaded(@TempDir Path directory) throws Exception {
     Path path = new SegmentName(0, 1, 0).resolvePath(directory);
-    try (var output = new BlockFileWriter(path)) {
+    try (var output = new BlockFileWriter(path, BlockFileWriter.LATEST_VERSION)) {
       var content = new ByteWriter(CommitUploader.CHUNK_BYTES + 100);
       content.writeBytes(new byte[CommitUploader.CHUNK_BYTES + 100], 0, content.array().length);
       output.finishSection(new SectionType(1000, 1, false), "", content, false);

@@ -4,8 +4,13 @@ import static dev.convoy.index.engine.block.BlockArray.BLOCK_SIZE;
 
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.apache.lucene.internal.hppc.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the blocks of {@link BlockArray}s to {@code output} and their offsets to {@code header}.
@@ -36,28 +41,110 @@ public record BlockArrayWriter(BlockFileWriter output, ByteWriter header) {
     writeArray(values, count, BlockArray.GAPS, limit);
   }
 
+  /** Like {@link #writeAscendingLists}, with faster searches. Requires file version 2. */
+  public void writeIndexedLists(long[] values, int count, int limit) throws IOException {
+    writeArray(values, count, BlockArray.INDEXED_GAPS, limit);
+  }
+
+  /**
+   * Streams what {@link #writeAscendingLists} or {@link #writeIndexedLists} writes. Nothing else
+   * may use {@link #output} before {@link Appender#finishArray}.
+   */
+  public Appender openLists(int limit, boolean isIndexed) {
+    return new Appender(this, isIndexed ? BlockArray.INDEXED_GAPS : BlockArray.GAPS, limit, false);
+  }
+
+  /** Like {@link #openLists}, for what {@link #writeValues} writes. */
+  public Appender openValues() {
+    return new Appender(this, BlockArray.VALUES, 0, false);
+  }
+
+  /** Keeps the encoded blocks in the heap, so that another array can be written meanwhile. */
+  public Appender openBufferedValues() {
+    return new Appender(this, BlockArray.VALUES, 0, true);
+  }
+
   private void writeArray(long[] values, int count, int encoding, int modulus) throws IOException {
-    header.writeVarLong(count);
     if (IntStream.range(0, count).allMatch(index -> values[index] == index)) {
+      header.writeVarLong(count);
       header.writeByte(BlockArray.IDENTITY);
       return;
     }
-    header.writeByte(encoding);
-    if (encoding == BlockArray.GAPS) {
-      header.writeVarLong(modulus);
+    var appender = new Appender(this, encoding, modulus, false);
+    for (int index = 0; index < count; index++) {
+      appender.addValue(values[index]);
     }
-    var blocks = new BlockList.Writer(output);
-    var block = new ByteWriter(BLOCK_SIZE);
-    for (int from = 0; from < count; from += BLOCK_SIZE) {
-      long[] blockValues = Arrays.copyOfRange(values, from, Math.min(count, from + BLOCK_SIZE));
-      block.truncate(0);
-      if (encoding == BlockArray.GAPS) {
-        GapBlocks.writeBlock(blockValues, modulus, block);
-      } else {
-        IntegerLists.writeList(blockValues, block);
+    appender.finishArray();
+  }
+
+  /** One array that is being written. */
+  public static final class Appender {
+    private final BlockArrayWriter arrays;
+    private final int encoding;
+    private final int modulus;
+    private final long[] values = new long[BLOCK_SIZE];
+    private final ByteWriter block = new ByteWriter(BLOCK_SIZE);
+    private final LongArrayList firstElements = new LongArrayList();
+    private final List<byte[]> bufferedBlocks = new ArrayList<>();
+
+    /** Null while the blocks are buffered. */
+    private BlockList.@Nullable Writer blocks;
+
+    private int count;
+
+    private Appender(BlockArrayWriter arrays, int encoding, int modulus, boolean isBuffered) {
+      this.arrays = arrays;
+      this.encoding = encoding;
+      this.modulus = modulus;
+      blocks = isBuffered ? null : new BlockList.Writer(arrays.output);
+    }
+
+    public void addValue(long value) throws IOException {
+      values[count++ & (BLOCK_SIZE - 1)] = value;
+      if ((count & (BLOCK_SIZE - 1)) == 0) {
+        writeBlock(values);
       }
-      blocks.addBlock(block.array(), block.length());
     }
-    blocks.finishList(header);
+
+    public void finishArray() throws IOException {
+      if (blocks == null) {
+        blocks = new BlockList.Writer(arrays.output);
+        for (byte[] buffered : bufferedBlocks) {
+          blocks.addBlock(buffered, buffered.length);
+        }
+      }
+      if (count % BLOCK_SIZE > 0) {
+        writeBlock(Arrays.copyOf(values, count % BLOCK_SIZE));
+      }
+      // A search within few blocks does not use the index.
+      int finalEncoding =
+          encoding == BlockArray.INDEXED_GAPS && firstElements.size() <= 2
+              ? BlockArray.GAPS
+              : encoding;
+      arrays.header.writeVarLong(count);
+      arrays.header.writeByte(finalEncoding);
+      if (encoding != BlockArray.VALUES) {
+        arrays.header.writeVarLong(modulus);
+      }
+      Objects.requireNonNull(blocks).finishList(arrays.header);
+      if (finalEncoding == BlockArray.INDEXED_GAPS) {
+        arrays.writeValues(firstElements.buffer, firstElements.size());
+      }
+    }
+
+    private void writeBlock(long[] blockValues) throws IOException {
+      firstElements.add(blockValues[0]);
+      block.truncate(0);
+      if (encoding == BlockArray.VALUES) {
+        IntegerLists.writeList(blockValues, block);
+      } else {
+        GapBlocks.writeBlock(blockValues, modulus, block);
+      }
+      if (blocks == null) {
+        bufferedBlocks.add(block.toByteArray());
+      } else {
+        blocks.addBlock(block.array(), block.length());
+      }
+    }
   }
 }

@@ -22,7 +22,7 @@ import org.apache.lucene.util.BitUtil;
  */
 public final class BlockFileWriter implements Closeable {
   static final int MAGIC = 0x53535643;
-  static final int VERSION = 1;
+  public static final int LATEST_VERSION = 2;
   static final int FOOTER_BYTES = 5 * Integer.BYTES;
 
   private static final int BUFFER_BYTES = 256 << 10;
@@ -30,6 +30,7 @@ public final class BlockFileWriter implements Closeable {
   /** One fsync of a whole file would stall the write-ahead log's for seconds. */
   private static final int SYNC_INTERVAL_BYTES = 4 << 20;
 
+  private final int version;
   private final FileChannel channel;
 
   /** A CRC32C of blocks that end in their own CRC32C would depend on their lengths alone. */
@@ -41,7 +42,8 @@ public final class BlockFileWriter implements Closeable {
   private long syncedPosition;
   private long sectionStart;
 
-  public BlockFileWriter(Path path) throws IOException {
+  public BlockFileWriter(Path path, int version) throws IOException {
+    this.version = version;
     channel = DurableFiles.openForOverwrite(path);
     output =
         new BufferedOutputStream(
@@ -91,7 +93,7 @@ public final class BlockFileWriter implements Closeable {
     ByteBuffer trailer =
         ByteBuffer.allocate(directory.length() + FOOTER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     trailer.put(directory.array(), 0, directory.length()).putInt((int) bodyChecksum.getValue());
-    trailer.putInt(directory.length()).putInt(VERSION).putInt(MAGIC);
+    trailer.putInt(directory.length()).putInt(version).putInt(MAGIC);
     int checksum = computeChecksum(trailer.array(), 0, trailer.position(), position);
     DurableFiles.writeAndSync(channel, trailer.putInt(checksum).flip(), position);
     return checksum;

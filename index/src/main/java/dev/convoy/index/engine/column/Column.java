@@ -2,6 +2,7 @@ package dev.convoy.index.engine.column;
 
 import java.io.IOException;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param bounds present for numeric and sequence number columns
  * @param terms present for keyword and text columns
  * @param points present for the geo point columns of segments
- * @param valueIndex present with {@code points}, and for a segment's widely spread integers
+ * @param valueIndex present for the geo point columns of segments, sealed ones included
+ * @param orderLoader implements {@link #findValueOrder}
  */
 public record Column(
     String name,
@@ -24,7 +26,23 @@ public record Column(
     @Nullable ValueBounds bounds,
     @Nullable InvertedIndex terms,
     @Nullable PointValues points,
-    @Nullable ValueIndex valueIndex) {
+    @Nullable ValueIndex valueIndex,
+    Supplier<@Nullable ValueOrder> orderLoader) {
+  /** Creates a column without an index over its values. */
+  public Column(
+      String name,
+      ColumnType type,
+      DocumentIndex documents,
+      LongArray values,
+      @Nullable ValueBounds bounds,
+      @Nullable InvertedIndex terms) {
+    this(name, type, documents, values, bounds, terms, null, null, () -> null);
+  }
+
+  /** Most numeric columns of segments have one. A sealed segment may have to read its header. */
+  public @Nullable ValueOrder findValueOrder() {
+    return orderLoader.get();
+  }
 
   /** Returns the documents of the values in {@code leaves} of the value index. */
   public DocIdSetIterator collectLeafDocuments(IntArrayList leaves, int maxDoc) throws IOException {

@@ -26,6 +26,11 @@ public interface InvertedIndex {
 
   Postings getPostings(int id);
 
+  /** Returns the {@link BlockImpacts} of a text field, by block of the postings' indexes. */
+  default LongArray getImpacts() {
+    return _ -> BlockImpacts.UNBOUNDED;
+  }
+
   /**
    * Visits a text field's tokens with their documents' new numbers, except where that is negative.
    * As far as it is cheap, each term's tokens come in the order of those numbers, then of position.

@@ -39,6 +39,10 @@ public record RankBitmap(IntToLongFunction longReader, int offset, int wordCount
         length / ENTRY_BYTES);
   }
 
+  public int getSizeBytes() {
+    return wordCount * ENTRY_BYTES;
+  }
+
   boolean contains(int bit) {
     return bit >>> 6 < wordCount && (getWord(bit >>> 6) & (1L << bit)) != 0;
   }

@@ -110,23 +110,8 @@ public final class ValueCursor extends DocIdSetIterator {
     return findLowerBound(documents, first, to, target);
   }
 
-  /** Exponential search for the first index from {@code first} with a document >= target. */
+  /** Returns the first index from {@code first} with a document >= target. */
   public static int findLowerBound(LongArray documents, int first, int to, int target) {
-    int low = first;
-    int high = first;
-    for (int step = 1; high < to && documents.get(high) < target; step <<= 1) {
-      low = high + 1;
-      high += step;
-    }
-    high = Math.min(high, to);
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (documents.get(middle) < target) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return documents.findLowerBound(first, to, target);
   }
 }

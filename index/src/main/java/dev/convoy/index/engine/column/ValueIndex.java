@@ -3,8 +3,9 @@ package dev.convoy.index.engine.column;
 import org.apache.lucene.internal.hppc.IntArrayList;
 
 /**
- * The indexes of a column's values, ordered so that close values are adjacent, and cut into leaves
- * with known bounds. The values themselves stay in the column, whose document index has no bitmap.
+ * The indexes of a column's geo points, ordered so that close values are adjacent, and cut into
+ * leaves with known bounds. The values themselves stay in the column, whose document index has no
+ * bitmap.
  */
 public interface ValueIndex {
   int LEAF_SIZE = 64;

@@ -1,13 +1,15 @@
 package dev.convoy.index.engine.segment;
 
+import dev.convoy.index.engine.column.BlockImpacts;
 import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RankBitmap;
 import dev.convoy.index.engine.column.ValueBounds;
-import dev.convoy.index.engine.column.ValueIndex;
+import dev.convoy.index.engine.column.ValueOrder;
 import dev.convoy.index.engine.segment.encoding.ArrayWriter;
 import dev.convoy.index.engine.segment.encoding.PackedArray;
 import dev.convoy.index.engine.segment.encoding.SegmentInput;
@@ -15,20 +17,26 @@ import dev.convoy.index.engine.segment.encoding.SegmentOutput;
 import dev.convoy.index.engine.segment.encoding.TermDictionary;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.format.Capability;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and reads one field of a segment. The parts, in order: for text, the terms, the postings,
  * the document index and the norms; otherwise the terms and postings (keyword), the document index,
- * the values, and the bounds (numeric) and value index (geo point, some integers).
+ * the values, and the bounds (numeric) and point tree (geo point). Impacts (text) or a value order
+ * (numeric) may follow.
  */
 final class ColumnFormat {
   static final int DENSE = 0;
   static final int BITMAP = 1;
   static final int LIST = 2;
+
+  /** In a sealed segment: the bitmap is a section of its own, which fields can share. */
+  static final int SHARED_BITMAP = 3;
 
   /** A list is smaller than a bitmap if fewer than one in this many documents have a value. */
   private static final int MAX_BITMAP_SPARSITY = 8;
@@ -38,18 +46,24 @@ final class ColumnFormat {
   private final SegmentOutput output;
   private final ValueBuffer buffer;
   private final int maxDoc;
+  private final boolean isSorted;
+  private final boolean writesSearchIndexes;
   private final ByteWriter metadata = new ByteWriter(64);
   private int maxValueCount;
 
-  ColumnFormat(SegmentOutput output, ValueBuffer buffer, int maxDoc) {
+  /** {@code writesSearchIndexes} requires {@link Capability#SEARCH_INDEXES}. */
+  ColumnFormat(
+      SegmentOutput output, ValueBuffer buffer, DocumentOrder order, boolean writesSearchIndexes) {
     this.output = output;
     this.buffer = buffer;
-    this.maxDoc = maxDoc;
+    this.maxDoc = order.documentCount();
+    this.isSorted = order.isSorted();
+    this.writesSearchIndexes = writesSearchIndexes;
   }
 
   static Column readColumn(String name, SegmentInput input, ByteReader metadata) {
     ColumnType type = ColumnType.valueOf(metadata.readString());
-    InvertedIndex terms = null;
+    SegmentInvertedIndex terms = null;
     if (type == ColumnType.KEYWORD || type == ColumnType.TEXT) {
       terms =
           SegmentInvertedIndex.read(
@@ -61,15 +75,22 @@ final class ColumnFormat {
             ? PackedArray.readNumbers(input, metadata)
             : PackedArray.read(input, metadata);
     Supplier<LongArray> arrays = () -> PackedArray.read(input, metadata);
-    ValueBounds bounds =
-        terms == null && type != ColumnType.GEO_POINT ? readBounds(metadata, arrays) : null;
-    GeoPoints points =
-        type == ColumnType.GEO_POINT ? new GeoPoints(documents, values, input, metadata) : null;
-    ValueIndex valueIndex =
-        type == ColumnType.INTEGRAL && metadata.readBoolean()
-            ? SortedValues.read(metadata, arrays)
-            : points;
-    return new Column(name, type, documents, values, bounds, terms, points, valueIndex);
+    if (terms != null) {
+      InvertedIndex index = metadata.remaining() > 0 ? terms.withImpacts(arrays.get()) : terms;
+      return new Column(name, type, documents, values, null, index);
+    }
+    if (type == ColumnType.GEO_POINT) {
+      var points = new GeoPoints(documents, values, input, metadata);
+      return new Column(name, type, documents, values, null, null, points, points, () -> null);
+    }
+    ValueBounds bounds = readBounds(metadata, arrays);
+    boolean hasOrder =
+        (type == ColumnType.INTEGRAL && metadata.readBoolean()) || metadata.remaining() > 0;
+    ValueOrder order =
+        hasOrder
+            ? ValueOrderFormat.readOrder(values, documents.valueCount(), metadata, arrays)
+            : null;
+    return new Column(name, type, documents, values, bounds, null, null, null, () -> order);
   }
 
   /** Returns the metadata for {@link #readColumn}, or null if no live document has a value. */
@@ -77,10 +98,10 @@ final class ColumnFormat {
     ColumnType type = sources.getType();
     metadata.truncate(0);
     metadata.writeString(type.name());
-    if (type == ColumnType.TEXT) {
-      int tokenCount = new PostingsWriter(sources, output, metadata).writeText(maxDoc);
-      maxValueCount = Math.max(maxValueCount, tokenCount);
-    }
+    InvertedField text =
+        type == ColumnType.TEXT
+            ? new PostingsWriter(sources, output, metadata).writeText(maxDoc)
+            : null;
     sources.loadValues(buffer);
     if (buffer.count == 0) {
       return null;
@@ -90,24 +111,33 @@ final class ColumnFormat {
     if (type == ColumnType.KEYWORD) {
       new PostingsWriter(sources, output, metadata).writeKeywords(buffer);
     }
-    boolean sortsValues = type == ColumnType.INTEGRAL && SortedValues.isWorthWriting(buffer);
-    writeDocumentIndex(type != ColumnType.GEO_POINT && !sortsValues);
+    // Without the capability, only wide integers have an order, and it is complete.
+    boolean hasCompleteOrder =
+        !writesSearchIndexes
+            && type == ColumnType.INTEGRAL
+            && ValueOrderFormat.hasSpan(buffer, ValueOrderFormat.MIN_IDENTIFIER_SPAN);
+    writeDocumentIndex(type != ColumnType.GEO_POINT && !hasCompleteOrder);
+    long[] codes = buffer.values;
     if (type == ColumnType.NUMERIC) {
-      PackedArray.writeNumbers(buffer.values, buffer.count, buffer.scratchValues, output, metadata);
+      codes = PackedArray.writeNumbers(codes, buffer.count, buffer.scratchValues, output, metadata);
     } else {
-      PackedArray.write(buffer.values, buffer.count, output, metadata);
+      PackedArray.write(codes, buffer.count, output, metadata);
     }
     switch (type) {
       case NUMERIC, SEQ_NO -> writeBounds(buffer, maxDoc, metadata, this::writeArray);
       case INTEGRAL -> {
         writeBounds(buffer, maxDoc, metadata, this::writeArray);
-        metadata.writeBoolean(sortsValues);
-        if (sortsValues) {
-          SortedValues.write(buffer, metadata, this::writeArray);
-        }
+        metadata.writeBoolean(hasCompleteOrder);
       }
       case GEO_POINT -> GeoPoints.write(buffer, output, metadata);
-      case KEYWORD, TEXT -> {}
+      case TEXT -> finishText(Objects.requireNonNull(text));
+      case KEYWORD -> {}
+    }
+    boolean isSortKey = isSorted && sources.getName().equals(ColumnSet.TIMESTAMP_FIELD);
+    if (hasCompleteOrder
+        || (writesSearchIndexes && ValueOrderFormat.isWorthWriting(type, buffer, isSortKey))) {
+      new ValueOrderFormat(buffer, codes)
+          .writeOrder(metadata, this::writeArray, this::writeArray, writesSearchIndexes);
     }
     return metadata.toByteArray();
   }
@@ -115,6 +145,19 @@ final class ColumnFormat {
   /** Returns the largest number of values or tokens in one of the written columns. */
   int getMaxValueCount() {
     return maxValueCount;
+  }
+
+  private void finishText(InvertedField text) throws IOException {
+    maxValueCount = Math.max(maxValueCount, text.postings().length);
+    if (writesSearchIndexes) {
+      var impacts = new BlockImpacts(buffer.copyNorms(maxDoc));
+      for (int ordinal = 0; ordinal < text.postingEnds().length; ordinal++) {
+        impacts.addTerm(
+            text.postings(), text.getPostingStart(ordinal), text.postingEnds()[ordinal]);
+      }
+      long[] values = impacts.finishImpacts();
+      writeArray(values, values.length);
+    }
   }
 
   private static DocumentIndex readDocumentIndex(SegmentInput input, ByteReader metadata) {

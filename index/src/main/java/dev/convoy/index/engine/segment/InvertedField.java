@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param countsById the number of postings of each global term id of the {@link FieldSources}
  * @param postingEnds the end of each ordinal's range in {@code postings}
- * @param postings documents, or for text a document in the high half and a position in the low half
+ * @param postings documents, or for text a document in the high half and a position in the low
+ *     half. Empty if they were streamed
  * @param docFreqs by ordinal; present for text
  */
 record InvertedField(
@@ -110,7 +111,7 @@ record InvertedField(
   }
 
   /** Sorts one term's postings, adds their documents to {@code documents} and counts those. */
-  private static int sortPostings(long[] postings, int from, int to, FixedBitSet documents) {
+  static int sortPostings(long[] postings, int from, int to, FixedBitSet documents) {
     int docFreq = 0;
     long previous = -1;
     for (int index = from; index < to; index++) {

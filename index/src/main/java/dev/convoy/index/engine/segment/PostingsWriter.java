@@ -19,15 +19,14 @@ record PostingsWriter(FieldSources field, SegmentOutput output, ByteWriter metad
     PackedArray.write(inverted.postings(), buffer.count, output, metadata);
   }
 
-  /** Returns the number of tokens. */
-  int writeText(int maxDoc) throws IOException {
+  InvertedField writeText(int maxDoc) throws IOException {
     TermDictionary.Writer dictionary = openDictionary();
     InvertedField inverted = InvertedField.invertText(field, maxDoc, dictionary::addTerm);
     finishTerms(dictionary, inverted);
     PackedArray.writeHalves(inverted.postings(), output, metadata);
     long[] docFreqs = Objects.requireNonNull(inverted.docFreqs());
     PackedArray.write(docFreqs, docFreqs.length, output, metadata);
-    return inverted.postings().length;
+    return inverted;
   }
 
   private TermDictionary.Writer openDictionary() {

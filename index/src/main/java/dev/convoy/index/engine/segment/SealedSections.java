@@ -17,9 +17,20 @@ final class SealedSections {
 
   static final SectionType VALUE_INDEX = new SectionType(7, 1, false);
 
+  /** Named by the first field that refers to it. */
+  static final SectionType BITMAP = new SectionType(8, 1, true);
+
   static final List<SectionType> ALL =
       List.of(
-          SUMMARY, ROWS, ROW_DICTIONARY, MAPPING, SEQ_NO_INDEX, ENGINE_STATE, FIELD, VALUE_INDEX);
+          SUMMARY,
+          ROWS,
+          ROW_DICTIONARY,
+          MAPPING,
+          SEQ_NO_INDEX,
+          ENGINE_STATE,
+          FIELD,
+          VALUE_INDEX,
+          BITMAP);
 
   /** The name of a section that a file has once. */
   static final String UNNAMED = "";

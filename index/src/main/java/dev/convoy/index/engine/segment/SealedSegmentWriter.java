@@ -10,9 +10,12 @@ import dev.convoy.index.engine.block.IntegerLists;
 import dev.convoy.index.engine.block.SectionType;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.ColumnType;
+import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.rows.Row;
 import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.format.Capability;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +28,7 @@ import java.util.stream.LongStream;
 
 /**
  * Writes the files that {@link SealedSegment} reads. Like {@link SegmentWriter}, it holds one field
- * at a time in the heap, and it streams the rows.
+ * at a time in the heap. It streams the rows and the postings of text.
  */
 public final class SealedSegmentWriter {
   /**
@@ -44,22 +47,32 @@ public final class SealedSegmentWriter {
   private final SealedOrder order;
   private final SealedColumnWriter columns;
 
-  private SealedSegmentWriter(SealedContent content, BlockFileWriter output) throws IOException {
+  private SealedSegmentWriter(
+      SealedContent content, BlockFileWriter output, boolean writesSearchIndexes)
+      throws IOException {
     this.content = content;
     this.output = output;
     order = new SealedOrder(content, buffer);
     columns =
         new SealedColumnWriter(
-            output, header, buffer, order.getDocumentCount(), content.keepsAllColumns());
+            new BlockArrayWriter(output, header),
+            buffer,
+            order,
+            content.keepsAllColumns(),
+            writesSearchIndexes);
   }
 
   /**
    * Writes and fsyncs {@code path}, and decodes every row and compares it with its source. Returns
    * the checksum for the file's name. The caller deletes the file after a failure.
+   *
+   * @param writesSearchIndexes requires {@link Capability#SEARCH_INDEXES}
    */
-  public static int writeFile(Path path, SealedContent content) throws IOException {
-    try (var output = new BlockFileWriter(path)) {
-      var writer = new SealedSegmentWriter(content, output);
+  public static int writeFile(Path path, SealedContent content, boolean writesSearchIndexes)
+      throws IOException {
+    try (var output =
+        new BlockFileWriter(path, writesSearchIndexes ? BlockFileWriter.LATEST_VERSION : 1)) {
+      var writer = new SealedSegmentWriter(content, output, writesSearchIndexes);
       writer.writeSections();
       int checksum = output.finishFile();
       var name = new SegmentName(content.firstSeqNo(), content.end(), checksum, content.end());
@@ -71,6 +84,28 @@ public final class SealedSegmentWriter {
       }
       return checksum;
     }
+  }
+
+  /** Returns the length of a column that takes as much heap as sealing {@code source} does. */
+  public static int estimateValueCount(ColumnSet source) {
+    int maxCount = 0;
+    for (String field : source.listFields()) {
+      Column column = Objects.requireNonNull(source.findColumn(field));
+      maxCount = Math.max(maxCount, column.documents().valueCount());
+      if (column.type() == ColumnType.TEXT) {
+        InvertedIndex terms = Objects.requireNonNull(column.terms());
+        int maxPostingCount =
+            IntStream.range(0, terms.getStatistics().termCount())
+                .mapToObj(terms::getPostings)
+                .mapToInt(postings -> postings.to() - postings.from())
+                .max()
+                .orElse(0);
+        maxCount =
+            Math.max(
+                maxCount, TextMerger.estimateValueCount(terms.getStatistics(), maxPostingCount));
+      }
+    }
+    return maxCount;
   }
 
   private void writeSections() throws IOException {
@@ -127,7 +162,10 @@ public final class SealedSegmentWriter {
           SealedSections.FIELD,
           field,
           field.equals(order.getSortField()) || SealedColumnReader.isReadForEveryHit(field));
-      if (columns.writeValueIndex(sources.getType())) {
+      if (columns.writeBitmap()) {
+        finishSection(SealedSections.BITMAP, field, false);
+      }
+      if (columns.writeValueIndex(sources)) {
         finishSection(SealedSections.VALUE_INDEX, field, false);
       }
     }

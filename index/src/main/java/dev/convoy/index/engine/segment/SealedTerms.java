@@ -38,6 +38,9 @@ final class SealedTerms implements InvertedIndex {
   private final BlockArray documents;
   private final @Nullable LongArray positions;
 
+  /** Set before the instance is published. */
+  private LongArray impacts = InvertedIndex.super.getImpacts();
+
   /**
    * {@code termOffsets} and {@code postingOffsets} have one more element than there are terms.
    *
@@ -67,6 +70,15 @@ final class SealedTerms implements InvertedIndex {
   @Override
   public Statistics getStatistics() {
     return statistics;
+  }
+
+  void setImpacts(LongArray newImpacts) {
+    impacts = newImpacts;
+  }
+
+  @Override
+  public LongArray getImpacts() {
+    return impacts;
   }
 
   @Override

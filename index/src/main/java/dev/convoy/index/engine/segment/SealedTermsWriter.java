@@ -18,7 +18,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.StringHelper;
 
-/** Writes the terms and postings of one field, which {@link SealedTerms} reads. */
+/** Writes the statistics and terms of one field, which {@link SealedTerms} reads. */
 final class SealedTermsWriter {
   private final InvertedField inverted;
   private final BlockList.Writer blocks;
@@ -39,8 +39,7 @@ final class SealedTermsWriter {
     filterWords = TermFilter.allocateWords(hasFilter ? inverted.statistics().termCount() : 0);
   }
 
-  static void writeField(
-      FieldSources field, InvertedField inverted, int maxDoc, BlockArrayWriter arrays)
+  static void writeDictionary(FieldSources field, InvertedField inverted, BlockArrayWriter arrays)
       throws IOException {
     InvertedIndex.Statistics statistics = inverted.statistics();
     ByteWriter header = arrays.header();
@@ -55,17 +54,6 @@ final class SealedTermsWriter {
             inverted, arrays.output(), field.getName().equals(ColumnSet.ID_FIELD));
     TermMerger.mergeTerms(field, inverted.countsById().clone(), writer::addTerm);
     writer.finishDictionary(arrays);
-
-    long[] postings = inverted.postings();
-    if (inverted.docFreqs() == null) {
-      arrays.writeAscendingLists(postings, statistics.sumTotalTermFreq(), maxDoc);
-      return;
-    }
-    long[] halves = new long[postings.length];
-    Arrays.setAll(halves, index -> postings[index] >>> Integer.SIZE);
-    arrays.writeAscendingLists(halves, halves.length, maxDoc);
-    Arrays.setAll(halves, index -> (int) postings[index]);
-    arrays.writeValues(halves, halves.length);
   }
 
   private void addTerm(BytesRef term) throws IOException {

@@ -23,7 +23,8 @@ record SegmentInvertedIndex(
     LongArray postingEnds,
     LongArray documents,
     @Nullable LongArray positions,
-    @Nullable LongArray docFreqs)
+    @Nullable LongArray docFreqs,
+    @Nullable LongArray impacts)
     implements InvertedIndex {
   private static final int TOKEN_BATCH_SIZE = 1024;
 
@@ -40,7 +41,17 @@ record SegmentInvertedIndex(
     LongArray positions = hasPositions ? PackedArray.read(input, metadata) : null;
     LongArray docFreqs = hasPositions ? PackedArray.read(input, metadata) : null;
     return new SegmentInvertedIndex(
-        dictionary, statistics, postingEnds, documents, positions, docFreqs);
+        dictionary, statistics, postingEnds, documents, positions, docFreqs, null);
+  }
+
+  SegmentInvertedIndex withImpacts(LongArray newImpacts) {
+    return new SegmentInvertedIndex(
+        dictionary, statistics, postingEnds, documents, positions, docFreqs, newImpacts);
+  }
+
+  @Override
+  public LongArray getImpacts() {
+    return impacts == null ? InvertedIndex.super.getImpacts() : impacts;
   }
 
   @Override
@@ -83,13 +94,15 @@ record SegmentInvertedIndex(
     Postings first = terms.getPostings(0);
     int[] batchDocuments = new int[TOKEN_BATCH_SIZE];
     int[] batchPositions = new int[TOKEN_BATCH_SIZE];
+    LongArray documents = first.documents().openScanner();
+    LongArray positions = first.positions() == null ? null : first.positions().openScanner();
     int id = -1;
     int termEnd = 0;
     for (int from = 0; from < statistics.sumTotalTermFreq(); from += TOKEN_BATCH_SIZE) {
       int count = Math.min(TOKEN_BATCH_SIZE, statistics.sumTotalTermFreq() - from);
-      first.documents().copyRange(from, count, batchDocuments);
-      if (first.positions() != null) {
-        first.positions().copyRange(from, count, batchPositions);
+      documents.copyRange(from, count, batchDocuments);
+      if (positions != null) {
+        positions.copyRange(from, count, batchPositions);
       }
       for (int index = 0; index < count; index++) {
         if (from + index == termEnd) {

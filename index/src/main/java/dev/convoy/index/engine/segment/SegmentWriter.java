@@ -9,6 +9,7 @@ import dev.convoy.index.engine.segment.encoding.PackedArray;
 import dev.convoy.index.engine.segment.encoding.SegmentOutput;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +31,13 @@ public final class SegmentWriter {
   /** A writer holds one column at a time in the heap. */
   private static final int HEAP_BYTES_PER_VALUE = 40;
 
+  private final Predicate<Capability> isActive;
   private final int maxValueCount;
   private final Semaphore valuePermits;
 
   /** Concurrent calls of {@link #writeSegment} hold at most {@code heapBytes} together. */
-  public SegmentWriter(long heapBytes) {
+  public SegmentWriter(long heapBytes, Predicate<Capability> isActive) {
+    this.isActive = isActive;
     maxValueCount = Math.clamp(heapBytes / HEAP_BYTES_PER_VALUE, 1 << 19, 30_000_000);
     valuePermits = new Semaphore(maxValueCount, true);
   }
@@ -103,7 +107,8 @@ public final class SegmentWriter {
     int permitCount = (int) Math.min(maxValueCount, Math.max(valueCount, rowPermitCount));
     valuePermits.acquireUninterruptibly(permitCount);
     try {
-      return SealedSegmentWriter.writeFile(path, content.get());
+      return SealedSegmentWriter.writeFile(
+          path, content.get(), isActive.test(Capability.SEARCH_INDEXES));
     } finally {
       valuePermits.release(permitCount);
     }
@@ -141,7 +146,7 @@ public final class SegmentWriter {
     metadata.writeVarLong(output.getPosition());
   }
 
-  private static void writeColumns(
+  private void writeColumns(
       List<SegmentContent> contents,
       @Nullable Purge purge,
       SegmentOutput output,
@@ -159,7 +164,7 @@ public final class SegmentWriter {
     metadata.writeBoolean(order.isSorted());
     var fields = new TreeSet<String>();
     sources.forEach(source -> fields.addAll(source.listFields()));
-    var format = new ColumnFormat(output, buffer, order.documentCount());
+    var format = new ColumnFormat(output, buffer, order, isActive.test(Capability.SEARCH_INDEXES));
     for (String field : fields) {
       int start = output.getPosition();
       byte[] fieldMetadata =

@@ -89,4 +89,13 @@ final class ValueBuffer {
     }
     count = end;
   }
+
+  /** Returns the values of a text field by document. */
+  byte[] copyNorms(int maxDoc) {
+    byte[] norms = new byte[maxDoc];
+    for (int index = 0; index < count; index++) {
+      norms[documents[index]] = (byte) values[index];
+    }
+    return norms;
+  }
 }

@@ -48,6 +48,6 @@ final class KeywordColumnBuilder extends TermColumnBuilder {
             order.getTerms().termCount(), documentIndex.documentCount(), valueCount, valueCount);
     NarrowArray.View view = ids.createView();
     var index = new TailInvertedIndex(order, statistics, view, documentIndex.list(), null);
-    return new Column(name, ColumnType.KEYWORD, documentIndex, view, null, index, null, null);
+    return new Column(name, ColumnType.KEYWORD, documentIndex, view, null, index);
   }
 }

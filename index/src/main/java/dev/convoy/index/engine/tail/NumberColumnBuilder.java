@@ -48,6 +48,6 @@ final class NumberColumnBuilder extends ColumnBuilder {
         type == ColumnType.GEO_POINT
             ? null
             : ValueBounds.ofSingleBlock(minimum, maximum, documentIndex.documentCount());
-    return new Column(name, type, documentIndex, values.createView(), bounds, null, null, null);
+    return new Column(name, type, documentIndex, values.createView(), bounds, null);
   }
 }

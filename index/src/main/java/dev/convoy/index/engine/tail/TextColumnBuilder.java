@@ -174,8 +174,7 @@ final class TextColumnBuilder extends TermColumnBuilder {
         new InvertedIndex.Statistics(
             order.getTerms().termCount(), runs.getDocumentCount(), sumDocFreq, tokenCount);
     var index = new TailInvertedIndex(order, statistics, ids.createView(), null, runs.createView());
-    return new Column(
-        name, ColumnType.TEXT, documentIndex, norms.createView(), null, index, null, null);
+    return new Column(name, ColumnType.TEXT, documentIndex, norms.createView(), null, index);
   }
 
   /** Passes each term with its position increment, and returns the increment after the last. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.engine.column.ArrayAssertions;
+import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.UnsupportedFormatException;
@@ -89,6 +90,35 @@ final class BlockFileTest {
   }
 
   @Test
+  void searchOfALongListReadsTheIndexAndOneBlock() throws IOException {
+    var random = new SplittableRandom(1);
+    long[] lists = random.longs(60_000, 0, 40_000).toArray();
+    int[] ends = {0, 10, 2048, 5000, lists.length};
+    IntStream.range(1, ends.length).forEach(list -> Arrays.sort(lists, ends[list - 1], ends[list]));
+    Path path = directory.resolve("lists");
+    try (var output = new BlockFileWriter(path, BlockFileWriter.LATEST_VERSION)) {
+      var arrays = new BlockArrayWriter(output, new ByteWriter(16));
+      arrays.writeIndexedLists(lists, lists.length, 40_000);
+      output.finishSection(KNOWN, "", arrays.header(), true);
+      output.finishFile();
+    }
+    try (var file = new BlockFile(path, List.of(KNOWN))) {
+      LongArray scanner = BlockArray.read(file, file.readHeader(KNOWN, "")).openScanner();
+      long openReadCount = file.getReadCount();
+      var _ = scanner.findLowerBound(5000, lists.length, 30_000);
+      assertThat(file.getReadCount() - openReadCount).isEqualTo(2);
+      for (int round = 0; round < 3_000; round++) {
+        int list = random.nextInt(1, ends.length);
+        int from = random.nextInt(ends[list - 1], ends[list] + 1);
+        int to = random.nextInt(from, ends[list] + 1);
+        long target = random.nextInt(-10, 40_010);
+        assertThat(scanner.findLowerBound(from, to, target))
+            .isEqualTo(from + Arrays.stream(lists, from, to).filter(doc -> doc < target).count());
+      }
+    }
+  }
+
+  @Test
   void scanReadsManyBlocksAtOnce() throws IOException {
     long[] values = new SplittableRandom(1).longs(200_000, 0, 1000).toArray();
     assertRoundTrip(values, 0);
@@ -118,7 +148,7 @@ final class BlockFileTest {
 
   private Path writeSections(SectionType... types) throws IOException {
     Path path = directory.resolve("sections");
-    try (var output = new BlockFileWriter(path)) {
+    try (var output = new BlockFileWriter(path, BlockFileWriter.LATEST_VERSION)) {
       for (SectionType type : types) {
         var header = new ByteWriter(16);
         header.writeString(type.toString());
@@ -133,7 +163,7 @@ final class BlockFileTest {
   private void assertRoundTrip(long[] expected, int limit) throws IOException {
     Path path = directory.resolve("array");
     int count = expected.length;
-    try (var output = new BlockFileWriter(path)) {
+    try (var output = new BlockFileWriter(path, BlockFileWriter.LATEST_VERSION)) {
       var arrays = new BlockArrayWriter(output, new ByteWriter(16));
       if (limit > 0) {
         arrays.writeAscendingLists(expected, count, limit);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Maps sortable floats or doubles with few decimal places to small integers, and back to the same
  * bits. The code of a negative number is the complement of its magnitude's, which keeps -0.0.
  */
-public record DecimalScale(double divisor, boolean isFloat) {
+public record DecimalScale(double divisor, boolean isFloat) implements ValueScale {
   private static final double MAX_DIVISOR = 1e9;
 
   /** Larger codes would save little, and could exceed the precision of a double. */
@@ -45,6 +45,7 @@ public record DecimalScale(double divisor, boolean isFloat) {
   }
 
   /** The sortable form of a negative number is the complement of its magnitude's too. */
+  @Override
   public long decodeValue(long code) {
     long sign = code >> (Long.SIZE - 1);
     double magnitude = (double) (code ^ sign) / divisor;
@@ -54,7 +55,7 @@ public record DecimalScale(double divisor, boolean isFloat) {
             : Double.doubleToRawLongBits(magnitude));
   }
 
-  /** Replaces the codes between the indexes {@code from} and {@code to} by their values. */
+  @Override
   public void decodeValues(long[] codes, int from, int to) {
     for (int index = from; index < to; index++) {
       codes[index] = decodeValue(codes[index]);

@@ -57,13 +57,18 @@ public record PackedArray(
         DecimalScale.readFrom(metadata));
   }
 
-  /** Writes values that may be sortable floats or doubles. Overwrites {@code scratch}. */
-  public static void writeNumbers(
+  /**
+   * Writes values that may be sortable floats or doubles. Returns the stored integers, which are in
+   * the same order: either {@code values} or {@code scratch}.
+   */
+  public static long[] writeNumbers(
       long[] values, int count, long[] scratch, SegmentOutput output, ByteWriter metadata)
       throws IOException {
     DecimalScale scale = DecimalScale.encodeValues(values, count, scratch);
-    write(scale == null ? values : scratch, count, output, metadata);
+    long[] codes = scale == null ? values : scratch;
+    write(codes, count, output, metadata);
     DecimalScale.writeTo(metadata, scale);
+    return codes;
   }
 
   public static void write(long[] values, int count, SegmentOutput output, ByteWriter metadata)
