@@ -95,6 +95,7 @@ The [manual](../README.md#manual) describes today's.
 | [migration-features](migration-features.md) | Component templates, aliases, addresses and highlighting |
 | [template-types](template-types.md) | The field types of ECS |
 | [write-aliases](write-aliases.md) | Writes through an alias |
+| [external-versions](external-versions.md) | Redelivered records, also across a failover |
 | [name-expressions](name-expressions.md) | Name expressions and atomic catalog requests |
 | [date-formats](date-formats.md) | Correcting date parsing without changing logged records |
 | [rsyslog-behind-a-proxy](rsyslog-behind-a-proxy.md) | Retries of a shipper that ignores the status |

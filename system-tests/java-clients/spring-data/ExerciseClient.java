@@ -2,7 +2,9 @@ import java.net.URI;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.springframework.dao.DataAccessException;
 import org.springframework.data.annotation.Id;
+import org.springframework.data.annotation.Version;
 import org.springframework.data.domain.PageRequest;
 import org.springframework.data.elasticsearch.annotations.Document;
 import org.springframework.data.elasticsearch.annotations.Field;
@@ -19,6 +21,9 @@ import org.springframework.data.elasticsearch.repository.support.ElasticsearchRe
 public class ExerciseClient {
   @Document(indexName = "spring-data")
   public record Shipment(@Id String id, @Field(type = FieldType.Keyword) String depot) {}
+
+  @Document(indexName = "spring-data-versions")
+  public record Status(@Id String id, @Version Long version) {}
 
   public interface Shipments extends ElasticsearchRepository<Shipment, String> {
     List<Shipment> findByDepot(String depot);
@@ -53,6 +58,14 @@ public class ExerciseClient {
       checkEqual(
           new Shipment("7", "Bergen"), shipments.findAllById(List.of("7")).iterator().next());
       shipments.deleteById("7");
+
+      template.save(new Status("a", 7L));
+      try {
+        template.save(new Status("a", 6L));
+        throw new AssertionError("version 6 replaced version 7");
+      } catch (DataAccessException conflict) {
+        checkEqual(new Status("a", 7L), template.get("a", Status.class));
+      }
     }
   }
 

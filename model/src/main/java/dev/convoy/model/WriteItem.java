@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the client's id, or null for a generated one
  * @param ifSeqNo the expected sequence number of the current document, or {@link #UNCONDITIONAL}
+ * @param externalVersion the {@code _version} that the client chose, or null
  * @param checkedMillis see {@link #toIdCheck}
  * @param allowsIncomplete see {@link #allowIncomplete}
  */
@@ -21,6 +22,7 @@ public record WriteItem(
     byte[] buffer,
     int sourceOffset,
     int sourceLength,
+    @Nullable ExternalVersion externalVersion,
     long checkedMillis,
     boolean allowsIncomplete) {
   public static final long UNCONDITIONAL = -1;
@@ -37,7 +39,16 @@ public record WriteItem(
       int sourceOffset,
       int sourceLength) {
     this(
-        type, id, ifSeqNo, ifPrimaryTerm, buffer, sourceOffset, sourceLength, ANY_TIMESTAMP, false);
+        type,
+        id,
+        ifSeqNo,
+        ifPrimaryTerm,
+        buffer,
+        sourceOffset,
+        sourceLength,
+        null,
+        ANY_TIMESTAMP,
+        false);
   }
 
   /**
@@ -47,13 +58,38 @@ public record WriteItem(
    */
   public WriteItem toIdCheck(long millis) {
     return new WriteItem(
-        type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0, millis, false);
+        type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0, null, millis, false);
   }
 
   /** Returns this write with a condition that does not wait for a former leader's tail. */
   public WriteItem allowIncomplete() {
     return new WriteItem(
-        type, id, ifSeqNo, ifPrimaryTerm, buffer, sourceOffset, sourceLength, checkedMillis, true);
+        type,
+        id,
+        ifSeqNo,
+        ifPrimaryTerm,
+        buffer,
+        sourceOffset,
+        sourceLength,
+        externalVersion,
+        checkedMillis,
+        true);
+  }
+
+  public WriteItem withExternalVersion(@Nullable ExternalVersion version) {
+    return version == null
+        ? this
+        : new WriteItem(
+            type,
+            id,
+            ifSeqNo,
+            ifPrimaryTerm,
+            buffer,
+            sourceOffset,
+            sourceLength,
+            version,
+            checkedMillis,
+            allowsIncomplete);
   }
 
   /** Returns whether this item cannot change an existing document. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.Json;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
@@ -60,7 +61,18 @@ final class DocumentChecker {
       Origin origin,
       JsonNode content,
       boolean precedesJoin,
-      boolean isReplay) {}
+      boolean isReplay,
+      @Nullable ExternalVersion externalVersion) {
+    Operation(
+        WriteItem.Type type,
+        String id,
+        Origin origin,
+        JsonNode content,
+        boolean precedesJoin,
+        boolean isReplay) {
+      this(type, id, origin, content, precedesJoin, isReplay, null);
+    }
+  }
 
   /**
    * {@code log} ends with the operation's record. {@code generation} is a backing index's entry at
@@ -74,11 +86,12 @@ final class DocumentChecker {
 
     @Override
     public String toString() {
-      return "%d: %s %s in %s at %s"
+      return "%d: %s %s%s in %s at %s"
           .formatted(
               number,
               operation.isReplay ? "replayed CREATE" : operation.type,
               operation.content,
+              operation.externalVersion == null ? "" : " " + operation.externalVersion,
               shardId,
               log);
     }
@@ -86,9 +99,15 @@ final class DocumentChecker {
 
   /**
    * The document of an id, if any. In a stream, {@code creates} are its first one and the retries.
+   *
+   * @param externalVersion the highest so far, or -1
    */
-  private record Outcome(List<ObjectNode> documents, List<Write> creates) {
+  private record Outcome(List<ObjectNode> documents, List<Write> creates, long externalVersion) {
     static final Outcome ABSENT = new Outcome(List.of(), List.of());
+
+    Outcome(List<ObjectNode> documents, List<Write> creates) {
+      this(documents, creates, -1);
+    }
   }
 
   void recordLogged(ShardId shardId, IndexInfo index, History log, List<Operation> operations) {
@@ -244,7 +263,13 @@ final class DocumentChecker {
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
         expected.contains(actual),
         () -> "id %s has %s, expected one of %s after %s".formatted(id, actual, expected, writes));
-    if (writes.stream().allMatch(isCovered)) {
+    if (writes.stream().anyMatch(write -> write.operation.externalVersion != null)) {
+      Invariant.CONFLICTS_ARE_RECORDED.check(
+          conflicts.stream().noneMatch(conflict -> conflict.documentId().equals(id)),
+          () ->
+              "id %s has a conflict entry, although versions order its puts: %s"
+                  .formatted(id, writes));
+    } else if (writes.stream().allMatch(isCovered)) {
       checkConflicts(id, writes);
     }
   }
@@ -268,6 +293,18 @@ final class DocumentChecker {
 
   /** The model of docs/tail-recovery.md. */
   private static Outcome applyWrite(Outcome outcome, Write write) {
+    ExternalVersion external = write.operation.externalVersion;
+    if (external != null && external.value() <= outcome.externalVersion) {
+      return outcome;
+    }
+    Outcome next = applyAcceptedWrite(outcome, write);
+    return new Outcome(
+        next.documents,
+        next.creates,
+        external == null ? outcome.externalVersion : external.value());
+  }
+
+  private static Outcome applyAcceptedWrite(Outcome outcome, Write write) {
     boolean isEvent = !write.generation.getStream().isEmpty();
     if (write.isDelete()) {
       return !isEvent || outcome.creates.stream().anyMatch(create -> deletesCopy(write, create))

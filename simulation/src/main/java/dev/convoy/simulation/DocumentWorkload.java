@@ -8,6 +8,7 @@ import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -26,15 +27,17 @@ final class DocumentWorkload {
 
   private final World world;
   private final SplittableRandom random;
+  private final VersionedTopic topic;
   private long lastValue;
   private int eventCount;
 
   DocumentWorkload(World world) {
     this.world = world;
     random = world.scheduler.random;
+    topic = new VersionedTopic(world.scheduler.seed);
   }
 
-  /** Returns one to three items for the primary {@code copy}, whose log is {@code log}. */
+  /** Returns one to four items for the primary {@code copy}, whose log is {@code log}. */
   List<WriteItem> sampleItems(SimulatedCopy copy, History log) {
     var items = new ArrayList<WriteItem>();
     WriteItem first =
@@ -50,6 +53,15 @@ final class DocumentWorkload {
       log.mapping.forEach(source::put);
       items.add(
           createItem(WriteItem.Type.CREATE, null, WriteItem.UNCONDITIONAL, source.toString()));
+    }
+    if (copy.getIndex().getStream().isEmpty()
+        && Capability.EXTERNAL_VERSIONS.isActive(copy.node.getState().cluster())
+        && !world.exemptions.precedesJoin(copy)) {
+      WriteItem delivery = topic.sampleDelivery();
+      if (DocumentRouting.selectShard(copy.getIndex(), requireNonNull(delivery.id()))
+          .equals(copy.shardId)) {
+        items.add(delivery);
+      }
     }
     if (world.scheduler.sampleBoolean(0.2 / (1 + log.mapping.size() * log.mapping.size()))) {
       mapNextField(copy);
@@ -143,7 +155,7 @@ final class DocumentWorkload {
     return false;
   }
 
-  private static WriteItem createItem(
+  static WriteItem createItem(
       WriteItem.Type type, @Nullable String id, long condition, String source) {
     byte[] bytes = source.getBytes(UTF_8);
     return new WriteItem(type, id, condition, condition, bytes, 0, bytes.length);

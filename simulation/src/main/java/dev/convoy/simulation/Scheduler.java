@@ -14,6 +14,7 @@ final class Scheduler {
   static final long MILLISECOND = 1_000_000;
   static final long SECOND = 1000 * MILLISECOND;
 
+  final long seed;
   final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final @Nullable PrintStream traceOutput;
@@ -30,6 +31,7 @@ final class Scheduler {
   }
 
   Scheduler(long seed, @Nullable PrintStream traceOutput) {
+    this.seed = seed;
     this.random = new SplittableRandom(seed).split();
     this.traceOutput = traceOutput;
   }

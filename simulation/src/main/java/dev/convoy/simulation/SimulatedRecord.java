@@ -1,9 +1,12 @@
 package dev.convoy.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.Json;
@@ -116,20 +119,31 @@ final class SimulatedRecord implements MergeWriter {
       results.add(new WriteResult.Failure(new ConvoyException(ErrorCode.VERSION_CONFLICT, id)));
       return;
     }
+    ExternalVersion external = item.externalVersion();
+    if (external != null && !current.accepts(external)) {
+      world.countEvent("refused external versions");
+      results.add(new WriteResult.Failure(external.createConflict(id, current.version())));
+      return;
+    }
     if (item.ifSeqNo() != WriteItem.UNCONDITIONAL && guardsConditions) {
       comparedVersions.add(current);
     }
     addOperation(
         item.type(),
         current,
-        ByteString.copyFrom(item.buffer(), item.sourceOffset(), item.sourceLength()));
+        ByteString.copyFrom(item.buffer(), item.sourceOffset(), item.sourceLength()),
+        external);
     WriteResult.Outcome outcome =
         item.type() == WriteItem.Type.DELETE
             ? (current.isLive() ? WriteResult.Outcome.DELETED : WriteResult.Outcome.NOT_FOUND)
             : (current.isLive() ? WriteResult.Outcome.UPDATED : WriteResult.Outcome.CREATED);
     results.add(
         new WriteResult.Success(
-            outcome, branch.epoch(), branch.incarnation(), seqNo, current.version() + 1));
+            outcome,
+            branch.epoch(),
+            branch.incarnation(),
+            seqNo,
+            requireNonNull(changes.get(id)).version()));
   }
 
   /** Returns the log after each planned record. A client's request has at most one. */
@@ -191,6 +205,10 @@ final class SimulatedRecord implements MergeWriter {
       world.documents.checkRemoval(shardId, record.id());
     }
     Origin base = record.origins().base();
+    if (findRecord(record.id()).origins().base().isAfter(base)
+        && record.origins().versioning() != null) {
+      world.countEvent("voided external versions");
+    }
     if (joinBranches.contains(base.branch())
         && !base.equals(findRecord(record.id()).origins().base())) {
       // A joiner's document counts as a put at the time of its index's adoption.
@@ -267,14 +285,20 @@ final class SimulatedRecord implements MergeWriter {
     }
     operations.add(
         new DocumentChecker.Operation(
-            type, record.id(), origin, content, false, /* isReplay= */ false));
+            type,
+            record.id(),
+            origin,
+            content,
+            false,
+            /* isReplay= */ false,
+            record.origins().findExternalVersion()));
   }
 
   @Override
   public @Nullable String putDocument(String id, ByteString source) {
     checkMapping(new DocumentRecord(id, DocumentOrigins.NONE, 0, source));
     world.countEvent("documents of joiners");
-    addOperation(WriteItem.Type.INDEX, findRecord(id), source);
+    addOperation(WriteItem.Type.INDEX, findRecord(id), source, null);
     return null;
   }
 
@@ -332,7 +356,11 @@ final class SimulatedRecord implements MergeWriter {
     SimulatedMappings.addDynamicFields(record, mapping);
   }
 
-  private void addOperation(WriteItem.Type type, DocumentRecord current, ByteString content) {
+  private void addOperation(
+      WriteItem.Type type,
+      DocumentRecord current,
+      ByteString content,
+      @Nullable ExternalVersion external) {
     var origin = new Origin(branch, log.getEnd() + operationCount++);
     JsonNode json = Json.MAPPER.readTree(content.toByteArray());
     ByteString source = content;
@@ -361,10 +389,14 @@ final class SimulatedRecord implements MergeWriter {
                   ? current.origins().applyEventDelete(origin)
                   : current.origins().applyDelete(origin);
         };
-    changes.put(
-        current.id(), new DocumentRecord(current.id(), origins, current.version() + 1, source));
+    long version = current.version() + 1;
+    if (external != null) {
+      origins = current.origins().applyVersioned(origin, type == WriteItem.Type.INDEX, external);
+      version = external.value();
+    }
+    changes.put(current.id(), new DocumentRecord(current.id(), origins, version, source));
     operations.add(
         new DocumentChecker.Operation(
-            type, current.id(), origin, json, precedesJoin, /* isReplay= */ false));
+            type, current.id(), origin, json, precedesJoin, /* isReplay= */ false, external));
   }
 }

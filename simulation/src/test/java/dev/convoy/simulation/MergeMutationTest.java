@@ -11,6 +11,11 @@ class MergeMutationTest extends MutationTestCase {
   static List<Mutation> listMutations() {
     return List.of(
         new Mutation(
+            "a later leader's lower external version wins",
+            "merge.RecordJoin",
+            "|| acceptsAt(other, origins.base(), version)",
+            "|| true"),
+        new Mutation(
             "a leader that was not restored reorders its writes",
             "merge.ForgottenBranches",
             "if (!isReorderable() || !isOutranked(origins, offered.origins())) {",

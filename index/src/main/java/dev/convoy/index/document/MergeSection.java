@@ -30,6 +30,7 @@ public sealed interface MergeSection {
       case Reset.TYPE -> new Reset();
       case EventChange.TYPE -> new EventChange();
       case Replay.TYPE -> new Replay();
+      case Versioned.TYPE -> new Versioned(input.readByte() != 0);
       default -> throw new CorruptDataException("unknown merge section type " + type);
     };
   }
@@ -89,6 +90,17 @@ public sealed interface MergeSection {
     @Override
     public void writeTo(ByteWriter output) {
       output.writeByte(TYPE);
+    }
+  }
+
+  /** A client's put or delete whose version is an external one. */
+  record Versioned(boolean allowsEqual) implements MergeSection {
+    private static final int TYPE = 6;
+
+    @Override
+    public void writeTo(ByteWriter output) {
+      output.writeByte(TYPE);
+      output.writeByte(allowsEqual ? 1 : 0);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.index.document;
 import com.google.protobuf.ByteString;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.Origin;
 import dev.convoy.model.merge.DocumentOrigins;
@@ -37,7 +38,7 @@ public final class RecordFold {
     while (operations.hasNext()) {
       Operation operation = operations.next();
       origins = applyOperation(origins, operation, findOrigin(operation, lineage), documents);
-      version = operation.version();
+      version = Math.max(version, operation.version());
       lastDocument = operation.kind() == Operation.Kind.INDEX ? operation : lastDocument;
     }
     ByteString source = initial.withOrigins(origins).source();
@@ -65,6 +66,12 @@ public final class RecordFold {
     }
     if (section instanceof MergeSection.Replay) {
       return origins.applyReplay(origin);
+    }
+    if (section instanceof MergeSection.Versioned(boolean allowsEqual)) {
+      return origins.applyVersioned(
+          origin,
+          operation.kind() == Operation.Kind.INDEX,
+          new ExternalVersion(operation.version(), allowsEqual));
     }
     boolean isEventChange = section instanceof MergeSection.EventChange;
     if (operation.kind() == Operation.Kind.DELETE) {

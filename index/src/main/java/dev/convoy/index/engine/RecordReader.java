@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
@@ -256,7 +257,11 @@ final class RecordReader {
   private Stream<Operation> streamTombstones(String id, long fromSeqNo) {
     List<TombstoneIndex> indexes = tombstones;
     if (indexes == null) {
-      indexes = leaves.stream().filter(Leaf::hasTombstones).map(Leaf::loadTombstones).toList();
+      indexes =
+          IntStream.range(0, leaves.size())
+              .filter(index -> leaves.get(index).hasTombstones())
+              .mapToObj(this::loadTombstones)
+              .toList();
       tombstones = indexes;
     }
     long key = indexes.isEmpty() ? 0 : TombstoneIndex.computeKey(id);
@@ -265,6 +270,13 @@ final class RecordReader {
         .filter(seqNo -> seqNo < end)
         .mapToObj(this::readOperation)
         .filter(operation -> id.equals(operation.id()));
+  }
+
+  private TombstoneIndex loadTombstones(int leafIndex) {
+    int tailIndex = leafIndex - capture.segments().size();
+    return tailIndex < 0
+        ? capture.segments().get(leafIndex).getTombstones()
+        : capture.tails().get(tailIndex).tail().indexTombstones(leaves.get(leafIndex).history());
   }
 
   private boolean isLive(GeneratedId id) {

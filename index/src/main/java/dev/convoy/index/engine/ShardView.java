@@ -10,7 +10,6 @@ import dev.convoy.index.document.Operation;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
-import dev.convoy.index.engine.column.TombstoneIndex;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.model.Branch;
 import dev.convoy.model.LogLineage;
@@ -69,12 +68,6 @@ final class ShardView {
     boolean hasTombstones() {
       int resetCount = columns instanceof Segment segment && segment.endsWithReset() ? 1 : 0;
       return history.operationCount() > columns.getDocumentCount() + purgedCount + resetCount;
-    }
-
-    TombstoneIndex loadTombstones() {
-      return columns instanceof Segment segment
-          ? segment.getTombstones()
-          : TombstoneIndex.build(history);
     }
   }
 

@@ -3,6 +3,8 @@ package dev.convoy.index.engine;
 import dev.convoy.index.RetainedMemory;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.engine.column.History;
+import dev.convoy.index.engine.column.TombstoneIndex;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.tail.ColumnSizeEstimator;
 import dev.convoy.index.engine.tail.TailHistory;
@@ -44,6 +46,7 @@ final class Tail {
   private boolean endsWithReset;
 
   private final Set<PinnedView> pins = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable TombstoneIndex tombstones;
   private volatile @Nullable Retirement retirement;
 
   /** {@code segment} is null if the tail was discarded. */
@@ -104,6 +107,14 @@ final class Tail {
 
   TailIndexer getIndexer(TailIndexer.Scope scope) {
     return scope == TailIndexer.Scope.IDS ? idIndexer : indexer;
+  }
+
+  /** Returns an index that covers at least {@code view}, a prefix of this tail. Needs no lock. */
+  TombstoneIndex indexTombstones(History view) {
+    TombstoneIndex known = tombstones;
+    TombstoneIndex extended = known == null ? TombstoneIndex.build(view) : known.extendTo(view);
+    tombstones = extended;
+    return extended;
   }
 
   int getDocumentCount() {

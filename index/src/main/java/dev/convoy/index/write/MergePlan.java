@@ -93,13 +93,21 @@ final class MergePlan implements MergeWriter {
             && hasOtherDeletes(origins, findRecord(id).origins());
     byte[] source = record.source().toByteArray();
     var section = new MergeSection.Joined(origins);
+    // A higher version than the client's would refuse that client's next write.
+    boolean isVersioned = origins.versioning() != null;
+    long version =
+        isVersioned
+            ? record.version()
+            : Math.max(record.version(), RecordPlan.computeNextVersion(current));
     if (!record.isLive()) {
-      plan.addOperation(Kind.DELETE, id, current, null, record.version(), section);
-    } else if (current != null && Arrays.equals(current.source(), source)) {
+      plan.addOperation(Kind.DELETE, id, current, null, version, section);
+    } else if (current != null
+        && Arrays.equals(current.source(), source)
+        && (!isVersioned || current.version() == version)) {
       plan.addNoop(current, section);
     } else {
       ParsedDocument document = plan.parseMergedSource(source);
-      plan.addOperation(Kind.INDEX, id, current, document, record.version(), section);
+      plan.addOperation(Kind.INDEX, id, current, document, version, section);
       if (addsDelete) {
         plan.addNoop(findDocument(id), section);
       }
@@ -111,7 +119,9 @@ final class MergePlan implements MergeWriter {
   @Override
   public @Nullable String putDocument(String id, ByteString source) {
     ParsedDocument document = plan.parseMergedSource(source.toByteArray());
-    plan.addOperation(Kind.INDEX, id, findDocument(id), document, 1, null);
+    StoredDocument current = findDocument(id);
+    plan.addOperation(
+        Kind.INDEX, id, current, document, RecordPlan.computeNextVersion(current), null);
     return document.getViolation();
   }
 
@@ -133,6 +143,7 @@ final class MergePlan implements MergeWriter {
 
   private static boolean hasOtherDeletes(DocumentOrigins joined, DocumentOrigins current) {
     return joined.lastDelete().isAfter(current.lastDelete())
+        || joined.getUnversionedDelete().isAfter(current.getUnversionedDelete())
         || !joined.lifetime().firstDelete().equals(current.lifetime().firstDelete());
   }
 

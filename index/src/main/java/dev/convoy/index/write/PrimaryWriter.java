@@ -14,6 +14,7 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ByteOrderMark;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
@@ -27,6 +28,7 @@ import dev.convoy.model.WriteResult.Failure;
 import dev.convoy.model.WriteResult.Outcome;
 import dev.convoy.model.WriteResult.Success;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.merge.RecordSnapshot;
@@ -126,10 +128,10 @@ public final class PrimaryWriter implements ShardWriter {
     plan.maxIndexedBytes = limits.maxIndexedBytes;
     var results = new ArrayList<WriteResult>(items.size());
     try {
-      try (var epochs = new DocumentEpochs(preparedDocuments, lookup, branch.epoch())) {
+      try (var records = new LoggedRecords(preparedDocuments, lookup, branch.epoch())) {
         for (WriteItem item : items) {
           try {
-            results.add(isFull(plan) ? RECORD_FULL : planItem(plan, item, index, epochs));
+            results.add(isFull(plan) ? RECORD_FULL : planItem(plan, item, index, records));
           } catch (ConvoyException e) {
             results.add(new Failure(e));
           }
@@ -243,7 +245,7 @@ public final class PrimaryWriter implements ShardWriter {
   }
 
   private WriteResult planItem(
-      RecordPlan plan, WriteItem item, IndexInfo index, DocumentEpochs epochs) throws IOException {
+      RecordPlan plan, WriteItem item, IndexInfo index, LoggedRecords records) throws IOException {
     String id = item.id();
     StoredDocument current = null;
     if (id != null) {
@@ -253,17 +255,20 @@ public final class PrimaryWriter implements ShardWriter {
           || (current != null
               && current.seqNo() >= eventRules.importStart()
               && !item.allowsIncomplete())
-          || (index.getIncomplete() && dependsOnTail(item, current, epochs))) {
+          || (index.getIncomplete() && dependsOnTail(item, current, records))) {
         plan.waitingIds.add(id);
         throw WriteErrors.createOutstandingTailError(id);
       }
       if (index.getIncomplete()
           && current != null
           && item.isReplayOf(current.source())
-          && !epochs.isOfCurrentEpoch(current)) {
+          && !records.isOfCurrentEpoch(current)) {
         plan.addNoop(current, new MergeSection.Replay());
       }
       checkPreconditions(item, id, current);
+      if (item.externalVersion() != null) {
+        checkExternalVersion(plan, id, item.externalVersion(), records);
+      }
       if (RetryWindow.isClosedTo(index, item)) {
         return WriteErrors.ROLLED_OVER;
       }
@@ -274,12 +279,42 @@ public final class PrimaryWriter implements ShardWriter {
         var document = plan.parseSource(item.buffer(), item.sourceOffset(), item.sourceLength());
         document.checkAdmission();
         checkTimestampUnchanged(current, document, index);
-        yield plan.addOperation(
-            Kind.INDEX, id, current, document, 1, current == null ? null : createEventSection());
+        yield addWrite(
+            plan, item, current, document, current == null ? null : createEventSection());
       }
       case UPDATE -> planUpdate(plan, item, current, index);
-      case DELETE -> plan.addOperation(Kind.DELETE, id, current, null, 1, createEventSection());
+      case DELETE -> addWrite(plan, item, current, null, createEventSection());
     };
+  }
+
+  /** Adds a put of {@code document}, or a delete if that is null. */
+  private static Success addWrite(
+      RecordPlan plan,
+      WriteItem item,
+      @Nullable StoredDocument current,
+      @Nullable ParsedDocument document,
+      @Nullable MergeSection section) {
+    ExternalVersion external = item.externalVersion();
+    return plan.addOperation(
+        document == null ? Kind.DELETE : Kind.INDEX,
+        item.id(),
+        current,
+        document,
+        external == null ? RecordPlan.computeNextVersion(current) : external.value(),
+        external == null ? section : new MergeSection.Versioned(external.allowsEqual()));
+  }
+
+  private static void checkExternalVersion(
+      RecordPlan plan, String id, ExternalVersion external, LoggedRecords records)
+      throws IOException {
+    Long planned = plan.findPlannedVersion(id);
+    if (planned != null && !external.replaces(planned)) {
+      throw external.createConflict(id, planned);
+    }
+    DocumentRecord logged = records.findRecord(id);
+    if (!logged.accepts(external)) {
+      throw external.createConflict(id, logged.version());
+    }
   }
 
   private @Nullable MergeSection createEventSection() {
@@ -308,7 +343,7 @@ public final class PrimaryWriter implements ShardWriter {
       document.checkAdmission();
       checkTimestampUnchanged(current, document, index);
       plan.updatedSourceBytes += source.length;
-      return plan.addOperation(Kind.INDEX, item.id(), current, document, 1, section);
+      return addWrite(plan, item, current, document, section);
     }
     if (current == null) {
       throw new ConvoyException(
@@ -384,11 +419,11 @@ public final class PrimaryWriter implements ShardWriter {
   }
 
   private static boolean dependsOnTail(
-      WriteItem item, @Nullable StoredDocument current, DocumentEpochs epochs) throws IOException {
+      WriteItem item, @Nullable StoredDocument current, LoggedRecords records) throws IOException {
     return item.dependsOnTail(
             current == null ? null : current.source(),
             () -> UpdateBody.parse(item).getUpsertSource() != null)
-        && (current == null || !epochs.isOfCurrentEpoch(current));
+        && (current == null || !records.isOfCurrentEpoch(current));
   }
 
   private static void checkPreconditions(

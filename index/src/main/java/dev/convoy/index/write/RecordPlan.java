@@ -56,6 +56,7 @@ final class RecordPlan {
   private final Mapping initialMapping;
   private final List<PlannedOperation> operations = new ArrayList<>();
   private final Map<String, PlannedOperation> operationsById = new HashMap<>();
+  private final Map<String, Long> maxVersionsById = new HashMap<>();
   private Mapping mapping;
   private long documentCapacity;
 
@@ -95,6 +96,16 @@ final class RecordPlan {
             planned.document.copySource());
   }
 
+  /** Returns the highest version among the planned operations of {@code id}, or null. */
+  @Nullable Long findPlannedVersion(String id) {
+    return maxVersionsById.get(id);
+  }
+
+  /** Returns the version of a write over {@code replaced} for which the client chose none. */
+  static long computeNextVersion(@Nullable StoredDocument replaced) {
+    return replaced == null ? 1 : replaced.version() + 1;
+  }
+
   /** Validates a source, or throws a 400. */
   ParsedDocument parseSource(byte[] buffer, int offset, int length) {
     return parseSource(buffer, offset, length, /* skipsViolations= */ false);
@@ -124,23 +135,21 @@ final class RecordPlan {
    * Adds a put or a delete.
    *
    * @param replaced the result of {@link #findDocument}
-   * @param minVersion the operation's version, unless that of {@code replaced} requires a higher
-   *     one
    */
   Success addOperation(
       Operation.Kind kind,
       @Nullable String id,
       @Nullable StoredDocument replaced,
       @Nullable ParsedDocument document,
-      long minVersion,
+      long version,
       @Nullable MergeSection section) {
-    long version = Math.max(minVersion, replaced == null ? 1 : replaced.version() + 1);
     long replacedSeqNo = replaced == null ? Operation.NO_SEQ_NO : replaced.seqNo();
     var header = new OperationHeader(kind, id, version, replacedSeqNo, section);
     var operation = new PlannedOperation(firstSeqNo + operations.size(), header, document);
     operations.add(operation);
     if (id != null) {
       operationsById.put(id, operation);
+      maxVersionsById.merge(id, version, Math::max);
     }
     if (document != null) {
       mapping = document.getMapping();

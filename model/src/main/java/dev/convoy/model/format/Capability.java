@@ -26,6 +26,9 @@ public enum Capability {
 
   /** The field types, settings and keys that templates and policies of Elasticsearch have. */
   EXPORTED_TEMPLATES(FeatureLevel.CAPABILITIES),
+
+  /** Puts and deletes with the client's version, in requests, records and merges. */
+  EXTERNAL_VERSIONS(FeatureLevel.CAPABILITIES),
   ;
 
   private final FeatureLevel level;

@@ -2,12 +2,14 @@ package dev.convoy.model.merge;
 
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.Origin;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations that determine the state of one id.
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
  * @param base the last put or delete
  * @param isPut whether {@code base} is a put whose document was not removed as a duplicate
  * @param fields the last update of each path since {@code base}, in ascending order of origin
+ * @param versioning null unless the id is known to have had an external version
  */
 public record DocumentOrigins(
     Origin base,
@@ -22,7 +25,8 @@ public record DocumentOrigins(
     Origin lastDelete,
     Map<FieldPath, Origin> fields,
     EventVersion event,
-    Lifetime lifetime) {
+    Lifetime lifetime,
+    @Nullable Versioning versioning) {
   /** The origins of an id without operations. */
   public static final DocumentOrigins NONE =
       new DocumentOrigins(
@@ -31,6 +35,17 @@ public record DocumentOrigins(
   private static final int IS_PUT = 1;
   private static final int HAS_LIFETIME = 2;
   private static final int HAS_SURVIVOR_ORIGIN = 4;
+  private static final int HAS_VERSIONING = 8;
+
+  public DocumentOrigins(
+      Origin base,
+      boolean isPut,
+      Origin lastDelete,
+      Map<FieldPath, Origin> fields,
+      EventVersion event,
+      Lifetime lifetime) {
+    this(base, isPut, lastDelete, fields, event, lifetime, null);
+  }
 
   public static DocumentOrigins readFrom(ByteReader input) {
     Origin base = Origin.readFrom(input);
@@ -45,7 +60,9 @@ public record DocumentOrigins(
         (flags & HAS_LIFETIME) == 0
             ? Lifetime.NONE
             : Lifetime.readFrom(input, (flags & HAS_SURVIVOR_ORIGIN) != 0);
-    return new DocumentOrigins(base, (flags & IS_PUT) != 0, lastDelete, fields, event, lifetime);
+    Versioning versioning = (flags & HAS_VERSIONING) == 0 ? null : Versioning.readFrom(input);
+    return new DocumentOrigins(
+        base, (flags & IS_PUT) != 0, lastDelete, fields, event, lifetime, versioning);
   }
 
   public byte[] toBytes() {
@@ -55,7 +72,8 @@ public record DocumentOrigins(
     output.writeByte(
         (isPut ? IS_PUT : 0)
             | (hasLifetime ? HAS_LIFETIME : 0)
-            | (lifetime.hasSurvivorOrigin() ? HAS_SURVIVOR_ORIGIN : 0));
+            | (lifetime.hasSurvivorOrigin() ? HAS_SURVIVOR_ORIGIN : 0)
+            | (versioning == null ? 0 : HAS_VERSIONING));
     lastDelete.writeTo(output);
     output.writeVarLong(fields.size());
     fields.forEach(
@@ -66,6 +84,9 @@ public record DocumentOrigins(
     event.writeTo(output);
     if (hasLifetime) {
       lifetime.writeTo(output);
+    }
+    if (versioning != null) {
+      versioning.writeTo(output);
     }
     return output.toByteArray();
   }
@@ -104,8 +125,32 @@ public record DocumentOrigins(
     return !base.equals(Origin.NONE) && base.equals(lifetime.replay());
   }
 
+  /** Returns the version that the client gave {@code base}, if any. */
+  public @Nullable ExternalVersion findExternalVersion() {
+    return versioning == null ? null : versioning.base();
+  }
+
+  /** Returns the last delete without an external version, or none. */
+  public Origin getUnversionedDelete() {
+    return versioning == null ? lastDelete : versioning.unversionedDelete();
+  }
+
+  /** Returns the origins after a put, or else a delete, with an external version. */
+  public DocumentOrigins applyVersioned(
+      Origin origin, boolean putsDocument, ExternalVersion version) {
+    return (putsDocument ? applyPut(origin, EventVersion.NONE) : applyDelete(origin))
+        .withVersioning(new Versioning(version, getUnversionedDelete()));
+  }
+
   public DocumentOrigins applyPut(Origin origin, EventVersion newEvent) {
-    return new DocumentOrigins(origin, true, lastDelete, Map.of(), newEvent, resetLifetime());
+    return new DocumentOrigins(
+        origin,
+        true,
+        lastDelete,
+        Map.of(),
+        newEvent,
+        resetLifetime(),
+        versioning == null ? null : new Versioning(null, versioning.unversionedDelete()));
   }
 
   public DocumentOrigins applyDelete(Origin origin) {
@@ -115,7 +160,8 @@ public record DocumentOrigins(
         origin,
         Map.of(),
         isLive() ? event.withOrigin(origin) : event,
-        resetLifetime());
+        resetLifetime(),
+        versioning == null ? null : new Versioning(null, origin));
   }
 
   /** Like {@link #applyPut}, for an update of a stored event whose lifetime is recorded. */
@@ -141,7 +187,7 @@ public record DocumentOrigins(
     Set<FieldPath> pathSet = Set.copyOf(paths);
     newFields.keySet().removeIf(earlier -> earlier.isOverwrittenBy(pathSet));
     paths.forEach(path -> newFields.put(path, origin));
-    return new DocumentOrigins(base, isPut, lastDelete, newFields, event, lifetime);
+    return new DocumentOrigins(base, isPut, lastDelete, newFields, event, lifetime, versioning);
   }
 
   /** Returns a tombstone that orders directly after {@code base}, and is no delete. */
@@ -155,11 +201,15 @@ public record DocumentOrigins(
   }
 
   public DocumentOrigins withEvent(EventVersion newEvent) {
-    return new DocumentOrigins(base, isPut, lastDelete, fields, newEvent, lifetime);
+    return new DocumentOrigins(base, isPut, lastDelete, fields, newEvent, lifetime, versioning);
   }
 
   public DocumentOrigins withLifetime(Lifetime newLifetime) {
-    return new DocumentOrigins(base, isPut, lastDelete, fields, event, newLifetime);
+    return new DocumentOrigins(base, isPut, lastDelete, fields, event, newLifetime, versioning);
+  }
+
+  public DocumentOrigins withVersioning(@Nullable Versioning newVersioning) {
+    return new DocumentOrigins(base, isPut, lastDelete, fields, event, lifetime, newVersioning);
   }
 
   private Lifetime resetLifetime() {

@@ -2,12 +2,14 @@ package dev.convoy.model.merge;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ByteReader;
+import dev.convoy.model.ExternalVersion;
+import dev.convoy.model.Origin;
 import dev.convoy.model.proto.DocumentRecordMessage;
 
 /**
  * The current state of one id in one shard: a document or a tombstone.
  *
- * @param version the {@code _version} of the id's last operation
+ * @param version the highest {@code _version} of the id's operations
  * @param source empty unless the record is live
  */
 public record DocumentRecord(String id, DocumentOrigins origins, long version, ByteString source) {
@@ -35,6 +37,11 @@ public record DocumentRecord(String id, DocumentOrigins origins, long version, B
 
   public boolean isLive() {
     return origins.isLive();
+  }
+
+  /** Returns whether a write with {@code external} takes effect. A tombstone keeps its version. */
+  public boolean accepts(ExternalVersion external) {
+    return (!isLive() && origins.base().equals(Origin.NONE)) || external.replaces(version);
   }
 
   /** Returns this record with {@code newOrigins}, and without its source if they are not live. */

@@ -94,7 +94,7 @@ public final class HiddenIndexErasure {
     for (Conflict version : erased) {
       DocumentRecord current = writer.findRecord(version.documentId());
       DocumentOrigins deletion = DocumentOrigins.NONE.applyDelete(version.version());
-      writer.putRecord(RecordJoin.joinRecords(current, current.withOrigins(deletion)));
+      writer.putRecord(RecordJoin.applyDelete(current, deletion));
     }
     return erased.size();
   }

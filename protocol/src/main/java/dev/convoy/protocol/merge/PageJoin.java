@@ -3,6 +3,7 @@ package dev.convoy.protocol.merge;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.Origin;
@@ -124,10 +125,10 @@ final class PageJoin {
       } else if (offered.isLive() && entry.getKey() >= storedEnd) {
         Branch branch = progress.findBranch();
         if (branch == null) {
-          planNewWrite(writer, own, offered, conflicts);
+          planNewWrite(writer, own, offered, nextOrigin, conflicts);
         } else {
           DocumentOrigins put =
-              DocumentOrigins.NONE.applyPut(new Origin(branch, entry.getKey()), EventVersion.NONE);
+              repeatPut(DocumentOrigins.NONE, offered, new Origin(branch, entry.getKey()));
           HighWaterMarks seen = HighWaterMarks.EMPTY.raise(branch, entry.getKey());
           planJoin(writer, own, own, offered.withOrigins(put), ownMarks, seen, conflicts);
         }
@@ -223,14 +224,30 @@ final class PageJoin {
       MergeWriter writer,
       DocumentRecord own,
       DocumentRecord offered,
+      Origin nextOrigin,
       List<@Nullable Conflict> conflicts) {
+    DocumentOrigins put = repeatPut(own.origins(), offered, nextOrigin);
+    ExternalVersion version = put.findExternalVersion();
+    boolean isOrderedByVersion = version != null && own.origins().findExternalVersion() != null;
+    if (version != null && !own.accepts(version)) {
+      if (!isOrderedByVersion) {
+        conflicts.add(
+            Conflict.create(shardId, offered, offered.origins(), "the id has a higher version"));
+      }
+      return;
+    }
     try {
-      conflicts.add(reportViolation(offered, writer.putDocument(offered.id(), offered.source())));
+      conflicts.add(
+          reportViolation(
+              offered,
+              version == null
+                  ? writer.putDocument(offered.id(), offered.source())
+                  : writer.putRecord(offered.withOrigins(put))));
     } catch (ConvoyException invalid) {
       conflicts.add(Conflict.create(shardId, offered, offered.origins(), invalid.getReason()));
       return;
     }
-    if (own.isLive()) {
+    if (own.isLive() && !isOrderedByVersion) {
       // The key must not change while clients keep writing the id, or the page would never be
       // logged.
       conflicts.add(
@@ -239,9 +256,21 @@ final class PageJoin {
     }
   }
 
+  /** Returns {@code origins} after a put of a joiner's document, with its external version. */
+  private static DocumentOrigins repeatPut(
+      DocumentOrigins origins, DocumentRecord offered, Origin origin) {
+    ExternalVersion version = offered.origins().findExternalVersion();
+    return version == null || !offered.origins().fields().isEmpty()
+        ? origins.applyPut(origin, EventVersion.NONE)
+        : origins.applyVersioned(origin, true, version);
+  }
+
   private @Nullable Conflict putIfChanged(
       MergeWriter writer, DocumentRecord own, DocumentRecord result) {
-    return result.origins().equals(own.origins())
+    // The version of a displaced operation must still refuse that operation's redelivery.
+    boolean raisesVersion =
+        result.origins().versioning() != null && result.version() > own.version();
+    return result.origins().equals(own.origins()) && !raisesVersion
         ? null
         : reportViolation(result, writer.putRecord(result));
   }

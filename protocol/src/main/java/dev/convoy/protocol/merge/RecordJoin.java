@@ -3,6 +3,7 @@ package dev.convoy.protocol.merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
@@ -12,6 +13,7 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
 import dev.convoy.model.merge.Lifetime;
+import dev.convoy.model.merge.Versioning;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,16 +30,72 @@ import org.jspecify.annotations.Nullable;
  * order, so the join is commutative, associative and idempotent. A replay is the exception to
  * associativity: a record keeps one source, so if a later record has deleted a version that
  * replaced the replayed one, the replay stores that version again. {@link ReplayGuard} supplies
- * such deletes in time.
+ * such deletes in time. An id that has writes with and without an external version is another: a
+ * voided put cannot give back the unversioned values that it replaced in its own log.
  */
 final class RecordJoin {
   private RecordJoin() {}
 
   static DocumentRecord joinRecords(DocumentRecord own, DocumentRecord offered) {
     DocumentRecord resolved = resolveRemoval(offered, own);
-    DocumentRecord first = undoRevival(own, resolved);
-    DocumentRecord second = undoRevival(resolved, own);
+    return joinAccepted(voidStaleVersion(own, resolved), voidStaleVersion(resolved, own));
+  }
+
+  /** Joins a delete whose version is unknown, and which therefore voids no later operation. */
+  static DocumentRecord applyDelete(DocumentRecord record, DocumentOrigins delete) {
+    return joinAccepted(record, record.withOrigins(delete));
+  }
+
+  private static DocumentRecord joinAccepted(DocumentRecord own, DocumentRecord offered) {
+    DocumentRecord first = undoRevival(own, offered);
+    DocumentRecord second = undoRevival(offered, own);
     return joinOperations(applyReplay(first, second), applyReplay(second, first));
+  }
+
+  /**
+   * Returns {@code side} without its last put or delete, if its leader would have refused that
+   * external version had it known {@code other}. The version of the result stays.
+   */
+  private static DocumentRecord voidStaleVersion(DocumentRecord side, DocumentRecord other) {
+    DocumentOrigins origins = side.origins();
+    ExternalVersion version = origins.findExternalVersion();
+    if (version == null
+        || !origins.base().isAfter(other.origins().base())
+        || acceptsAt(other, origins.base(), version)) {
+      return side;
+    }
+    Origin delete = origins.getUnversionedDelete();
+    return keepUpdates(
+        side,
+        new DocumentOrigins(
+            delete,
+            false,
+            origins.lastDelete().isAfter(other.origins().base()) ? delete : origins.lastDelete(),
+            origins.fields(),
+            EventVersion.NONE,
+            origins.lifetime(),
+            new Versioning(null, delete)));
+  }
+
+  /** The updates of {@code record} after {@code origin} had not raised its version yet. */
+  private static boolean acceptsAt(DocumentRecord record, Origin origin, ExternalVersion version) {
+    if (record.origins().fields().values().stream().noneMatch(update -> update.isAfter(origin))) {
+      return record.accepts(version);
+    }
+    ExternalVersion base = record.origins().findExternalVersion();
+    return base == null || version.replaces(base.value());
+  }
+
+  /** Returns {@code side} with {@code origins}, and only the values that its updates have set. */
+  private static DocumentRecord keepUpdates(DocumentRecord side, DocumentOrigins origins) {
+    var updatedValues = new SourceObject();
+    if (!origins.fields().isEmpty()) {
+      SourceObject source = parseSource(side);
+      origins.fields().keySet().forEach(path -> copyValue(source, path, updatedValues));
+    }
+    return new DocumentRecord(
+            side.id(), origins, side.version(), ByteString.copyFrom(updatedValues.toBytes()))
+        .withOrigins(origins);
   }
 
   /**
@@ -108,19 +166,15 @@ final class RecordJoin {
     if (!wasPresent) {
       return side;
     }
-    SourceObject source = parseSource(side);
-    var updatedValues = new SourceObject();
-    origins.fields().keySet().forEach(path -> copyValue(source, path, updatedValues));
-    return new DocumentRecord(
-            side.id(), origins, side.version(), ByteString.copyFrom(updatedValues.toBytes()))
-        .withOrigins(
-            new DocumentOrigins(
-                delete,
-                false,
-                delete,
-                origins.fields(),
-                origins.event().withOrigin(delete),
-                origins.lifetime()));
+    return keepUpdates(
+        side,
+        new DocumentOrigins(
+            delete,
+            false,
+            delete,
+            origins.fields(),
+            origins.event().withOrigin(delete),
+            origins.lifetime()));
   }
 
   private static DocumentRecord joinOperations(DocumentRecord own, DocumentRecord offered) {
@@ -148,6 +202,15 @@ final class RecordJoin {
       origins = origins.applyUpdate(update.getKey(), update.getValue());
     }
     origins = origins.withLifetime(joinLifetimes(own.origins(), offered.origins(), origins));
+    if (own.origins().versioning() != null || offered.origins().versioning() != null) {
+      origins =
+          origins.withVersioning(
+              new Versioning(
+                  base.origins().findExternalVersion(),
+                  Origin.max(
+                      own.origins().getUnversionedDelete(),
+                      offered.origins().getUnversionedDelete())));
+    }
     long version = Math.max(own.version(), offered.version());
     return new DocumentRecord(
         own.id(), origins, version, buildSource(origins, base, List.of(own, offered)));
@@ -190,7 +253,8 @@ final class RecordJoin {
 
   /**
    * Returns the conflict for the versions that {@code side} has and {@code joined} lacks, or null.
-   * A version is no conflict if the other side had seen it, or a delete follows it.
+   * A version is no conflict if the other side had seen it, or a delete follows it. One with an
+   * external version conflicts only with a put that has none.
    */
   static @Nullable Conflict findConflict(
       ShardId shardId, DocumentRecord side, DocumentRecord joined, HighWaterMarks otherMarks) {
@@ -206,7 +270,10 @@ final class RecordJoin {
     boolean losesBase =
         origins.isPut()
             && !otherMarks.covers(origins.base())
-            && (!origins.base().equals(result.base()) || losesPutValue(undeleted, result));
+            && (origins.base().equals(result.base())
+                ? losesPutValue(undeleted, result)
+                : origins.findExternalVersion() == null
+                    || (result.isPut() && result.findExternalVersion() == null));
     if (!losesBase && fields.isEmpty()) {
       return null;
     }
@@ -223,7 +290,7 @@ final class RecordJoin {
 
   /** Returns {@code record} without what precedes the last delete of {@code other}. */
   static DocumentRecord applyLastDelete(DocumentRecord record, DocumentRecord other) {
-    return joinRecords(record, createLastDelete(other));
+    return applyDelete(record, createLastDelete(other).origins());
   }
 
   private static DocumentRecord createLastDelete(DocumentRecord record) {

@@ -95,7 +95,7 @@ final class ReplayGuard {
           && delete.base().isAfter(write)
           && other.origins().lifetime().replay().isAfter(delete.base())
           && !separateDeletes.isSeparate(delete.base())) {
-        result = RecordJoin.joinRecords(result, record.withOrigins(delete));
+        result = RecordJoin.applyDelete(result, delete);
       }
     }
     return result;

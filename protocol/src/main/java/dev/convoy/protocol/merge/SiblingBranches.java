@@ -57,7 +57,8 @@ record SiblingBranches(long fork, Map<Branch, Branch> siblings) {
             renameOrigin(origins.lastDelete()),
             origins.fields(),
             origins.event().withOrigin(renameOrigin(origins.event().origin())),
-            origins.lifetime().withCreate(renameOrigin(origins.lifetime().create()))));
+            origins.lifetime().withCreate(renameOrigin(origins.lifetime().create())),
+            origins.versioning()));
   }
 
   private Origin renameOrigin(Origin origin) {

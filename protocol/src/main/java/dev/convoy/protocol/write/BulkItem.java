@@ -137,6 +137,17 @@ public final class BulkItem {
     if (conditional && write.type() == WriteItem.Type.CREATE) {
       return "create operations do not support compare and set. use index instead";
     }
+    if (write.externalVersion() != null) {
+      if (write.type() == WriteItem.Type.CREATE || write.type() == WriteItem.Type.UPDATE) {
+        return "only index and delete operations support an external version";
+      }
+      if (conditional) {
+        return "compare and write operations can not use versioning";
+      }
+      if (id == null) {
+        return "an id must be provided if version type or value are set";
+      }
+    }
     if (id == null) {
       boolean appends =
           write.type() == WriteItem.Type.CREATE || write.type() == WriteItem.Type.INDEX;

@@ -148,6 +148,8 @@ final class WriteTarget {
       throw ConvoyException.illegalArgument(
           "a backing index takes no request that can add a document; write to the stream [%s]"
               .formatted(index.getStream()));
+    } else if (!index.getStream().isEmpty() && write.externalVersion() != null) {
+      throw ConvoyException.illegalArgument("a backing index takes no external [version]");
     }
     return index;
   }

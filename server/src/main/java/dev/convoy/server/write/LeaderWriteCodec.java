@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
@@ -58,6 +59,10 @@ public final class LeaderWriteCodec {
               .setSource(
                   UnsafeByteOperations.unsafeWrap(
                       write.buffer(), write.sourceOffset(), write.sourceLength()));
+      ExternalVersion version = write.externalVersion();
+      if (version != null) {
+        encoded.setExternalVersion(version.value()).setAllowsEqualVersion(version.allowsEqual());
+      }
       request.addItems(write.id() == null ? encoded : encoded.setId(write.id()));
       if (targets.add(item.getTarget())) {
         IndexInfo index = state.indicesByName().get(item.getTarget());
@@ -92,13 +97,17 @@ public final class LeaderWriteCodec {
     for (LeaderWriteRequest.Item item : request.getItemsList()) {
       var write =
           new WriteItem(
-              WriteItem.Type.valueOf(item.getType()),
-              item.hasId() ? item.getId() : null,
-              item.getIfSeqNo(),
-              item.getIfPrimaryTerm(),
-              item.getSource().toByteArray(),
-              0,
-              item.getSource().size());
+                  WriteItem.Type.valueOf(item.getType()),
+                  item.hasId() ? item.getId() : null,
+                  item.getIfSeqNo(),
+                  item.getIfPrimaryTerm(),
+                  item.getSource().toByteArray(),
+                  0,
+                  item.getSource().size())
+              .withExternalVersion(
+                  item.hasExternalVersion()
+                      ? new ExternalVersion(item.getExternalVersion(), item.getAllowsEqualVersion())
+                      : null);
       items.add(
           new BulkItem(
               item.getTarget(),

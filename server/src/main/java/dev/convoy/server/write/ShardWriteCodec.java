@@ -5,6 +5,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.PackedId;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * request  = version, header length, header, sources
  * header   = count, (shard, term, request id, retry position, count, item*)*
- * item     = type and flags, [id], [if_seq_no, if_primary_term], [checked timestamp], source length
+ * item     = type and flags, [id], [if_seq_no, if_primary_term], [checked timestamp], [external version], source length
  * response = version, count, (COMMITTED* [branch] end count result* | RETRY possiblyLogged | FAILED error)*
  * result   = SUCCESSOR | FAILURE error | REPETITION | outcome epoch term (end - seqNo) version
  * </pre>
@@ -44,6 +45,7 @@ final class ShardWriteCodec {
   private static final int OMITS_SOURCE = 0b10000;
   private static final int HAS_CHECKED_MILLIS = 0b100000;
   private static final int ALLOWS_INCOMPLETE = 0b1000000;
+  private static final int HAS_EXTERNAL_VERSION = 0b10000000;
 
   private static final int COMMITTED = 0;
   private static final int RETRY = 1;
@@ -184,13 +186,14 @@ final class ShardWriteCodec {
     String id = item.id();
     boolean conditional = item.ifSeqNo() != WriteItem.UNCONDITIONAL;
     boolean hasCheckedMillis = item.checkedMillis() != WriteItem.ANY_TIMESTAMP;
-    header.writeByte(
+    header.writeVarLong(
         TYPES.indexOf(item.type())
             | (id == null ? 0 : HAS_ID)
             | (conditional ? HAS_CONDITION : 0)
             | (item.isSourceOmitted() ? OMITS_SOURCE : 0)
             | (hasCheckedMillis ? HAS_CHECKED_MILLIS : 0)
-            | (item.allowsIncomplete() ? ALLOWS_INCOMPLETE : 0));
+            | (item.allowsIncomplete() ? ALLOWS_INCOMPLETE : 0)
+            | (item.externalVersion() == null ? 0 : HAS_EXTERNAL_VERSION));
     if (id != null) {
       PackedId.writeTo(header, id);
     }
@@ -201,22 +204,28 @@ final class ShardWriteCodec {
     if (hasCheckedMillis) {
       header.writeZigZag(item.checkedMillis());
     }
+    if (item.externalVersion() != null) {
+      item.externalVersion().writeTo(header);
+    }
     header.writeVarLong(item.sourceLength());
   }
 
   private static WriteItem readItem(ByteReader header, ByteReader sources) {
-    int flags = header.readByte();
+    int flags = header.readVarInt();
     String id = (flags & HAS_ID) == 0 ? null : PackedId.readFrom(header);
     boolean conditional = (flags & HAS_CONDITION) != 0;
     long ifSeqNo = conditional ? header.readVarLong() : WriteItem.UNCONDITIONAL;
     long ifPrimaryTerm = conditional ? header.readVarLong() : WriteItem.UNCONDITIONAL;
     long checkedMillis =
         (flags & HAS_CHECKED_MILLIS) == 0 ? WriteItem.ANY_TIMESTAMP : header.readZigZag();
+    ExternalVersion version =
+        (flags & HAS_EXTERNAL_VERSION) == 0 ? null : ExternalVersion.readFrom(header);
     int length = header.readVarInt();
     WriteItem.Type type = TYPES.get(flags & TYPE_MASK);
     var item =
         new WriteItem(
-            type, id, ifSeqNo, ifPrimaryTerm, sources.array(), sources.skip(length), length);
+                type, id, ifSeqNo, ifPrimaryTerm, sources.array(), sources.skip(length), length)
+            .withExternalVersion(version);
     if ((flags & OMITS_SOURCE) != 0) {
       return item.toIdCheck(checkedMillis);
     }

@@ -32,7 +32,7 @@ public record WriteOptions(
     implements WriteAccess {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
   private static final Set<String> NEUTRAL_QUERY_PARAMETERS =
-      Set.of("pipeline", "version_type", "wait_for_active_shards");
+      Set.of("pipeline", "wait_for_active_shards");
 
   /**
    * A coordinator cannot tell a shard without a majority from one that is syncing the write,
@@ -85,7 +85,6 @@ public record WriteOptions(
         switch (name) {
           case "_type" -> value.equals("_doc");
           case "pipeline" -> value.equals("_none");
-          case "version_type" -> value.equals("internal");
           case "wait_for_active_shards" -> value.equals("1");
           // The primary runs updates one at a time, so they never conflict.
           case "retry_on_conflict" -> true;

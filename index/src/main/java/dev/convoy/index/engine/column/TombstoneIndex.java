@@ -12,26 +12,38 @@ import java.util.stream.Stream;
 
 /**
  * Finds by id the operations of one history that have no document, and so no entry in a column:
- * deletes and no-op updates. Only tail merges need it, so it is built on demand and never stored.
+ * deletes and no-op updates. Only tail merges and external versions need it, so it is built on
+ * demand and never stored.
  */
 public final class TombstoneIndex {
 
   private static final int PAGE_BYTES = 1 << 20;
 
   private final long firstSeqNo;
+  private final long end;
 
   /** Sorted. The upper half is the id's hash, and the lower half the operation's index. */
   private final long[] entries;
 
-  private TombstoneIndex(long firstSeqNo, long[] entries) {
+  private TombstoneIndex(long firstSeqNo, long end, long[] entries) {
+    this.end = end;
     this.firstSeqNo = firstSeqNo;
     this.entries = entries;
   }
 
   /** Reads all of {@code history}. */
   public static TombstoneIndex build(History history) {
-    LongStream.Builder entries = LongStream.builder();
-    for (long seqNo = history.firstSeqNo(); seqNo < history.end(); ) {
+    return new TombstoneIndex(history.firstSeqNo(), history.firstSeqNo(), new long[0])
+        .extendTo(history);
+  }
+
+  /** Returns an index that covers {@code history}, and reads only the records that this lacks. */
+  public TombstoneIndex extendTo(History history) {
+    if (history.end() <= end) {
+      return this;
+    }
+    LongStream.Builder added = LongStream.builder();
+    for (long seqNo = end; seqNo < history.end(); ) {
       RecordBatch page = requireNonNull(history.readSlice(seqNo, PAGE_BYTES)).batch();
       for (RecordCursor record = page.openCursor(); record.next(); ) {
         Operation.forEachInRecord(
@@ -39,13 +51,17 @@ public final class TombstoneIndex {
             operation -> {
               String id = operation.kind() == Operation.Kind.INDEX ? null : operation.id();
               if (id != null) {
-                entries.add(computeKey(id) + (operation.seqNo() - history.firstSeqNo()));
+                added.add(computeKey(id) + (operation.seqNo() - history.firstSeqNo()));
               }
             });
       }
       seqNo = page.end();
     }
-    return new TombstoneIndex(history.firstSeqNo(), entries.build().sorted().toArray());
+    // The sort merges the two ascending runs.
+    return new TombstoneIndex(
+        firstSeqNo,
+        history.end(),
+        LongStream.concat(Arrays.stream(entries), added.build().sorted()).sorted().toArray());
   }
 
   /** Indexes {@code ids} by their position, which takes the place of a sequence number. */
@@ -53,7 +69,7 @@ public final class TombstoneIndex {
     long[] entries = ids.mapToLong(TombstoneIndex::computeKey).toArray();
     Arrays.setAll(entries, position -> entries[position] + position);
     Arrays.sort(entries);
-    return new TombstoneIndex(0, entries);
+    return new TombstoneIndex(0, entries.length, entries);
   }
 
   /** Returns the argument of {@link #listCandidates} for {@code id}. */

@@ -181,7 +181,7 @@ public final class PendingDeletions {
       index.getPendingDeletionBuilder().addCheckedShards(shard.getKey().getShard());
     }
     transaction.putIndex(index.build());
-    if (isWritten) {
+    if (!index.hasPendingDeletion()) {
       IndexCopies.removeRepeatedMembers(transaction, List.of(index.getUuid()));
     }
   }

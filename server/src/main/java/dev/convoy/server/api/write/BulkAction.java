@@ -2,6 +2,7 @@ package dev.convoy.server.api.write;
 
 import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.Json;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.WriteItem;
@@ -10,6 +11,8 @@ import dev.convoy.server.write.WriteOptions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -24,6 +27,11 @@ final class BulkAction {
           "update", WriteItem.Type.UPDATE,
           "delete", WriteItem.Type.DELETE);
 
+  private static final Set<String> EXTERNAL_VERSION_TYPES =
+      Set.of("external", "external_gt", "external_gte");
+
+  private static final Pattern VERSION = Pattern.compile("[0-9]{1,19}");
+
   /** Far above any valid line. The parser keeps every key to detect duplicates. */
   private static final int MAX_LINE_BYTES = 16 << 10;
 
@@ -37,12 +45,15 @@ final class BulkAction {
   @Nullable String id;
   long ifSeqNo = WriteItem.UNCONDITIONAL;
   long ifPrimaryTerm = WriteItem.UNCONDITIONAL;
+  @Nullable ExternalVersion externalVersion;
   Map<TargetRequirement, Boolean> requirements = Map.of();
 
   /** Why the line is invalid, or null. */
   @Nullable String problem;
 
   private boolean hasInvalidParameter;
+  private @Nullable String version;
+  private @Nullable String versionType;
 
   /** Parses any action line. {@link PlainActionScanner} is faster on the usual ones. */
   static BulkAction parse(byte[] body, int start, int end) {
@@ -104,11 +115,20 @@ final class BulkAction {
       try {
         readParameter(key, parser);
       } catch (ConvoyException invalid) {
-        problem = Objects.requireNonNullElse(problem, invalid.getReason());
-        hasInvalidParameter = true;
+        recordInvalidParameter(invalid);
       }
       parser.skipChildren();
     }
+    try {
+      externalVersion = parseVersion(type, version, versionType);
+    } catch (ConvoyException invalid) {
+      recordInvalidParameter(invalid);
+    }
+  }
+
+  private void recordInvalidParameter(ConvoyException invalid) {
+    problem = Objects.requireNonNullElse(problem, invalid.getReason());
+    hasInvalidParameter = true;
   }
 
   private void readParameter(String key, JsonParser parser) {
@@ -132,7 +152,8 @@ final class BulkAction {
       case "_id" -> id = text;
       case "if_seq_no" -> ifSeqNo = parseCondition(key, text);
       case "if_primary_term" -> ifPrimaryTerm = parseCondition(key, text);
-      case "version" -> checkVersion(type, text);
+      case "version" -> version = text;
+      case "version_type" -> versionType = text;
       case "op_type" -> readOperationType(text);
       case "require_alias" -> setRequirement(TargetRequirement.ALIAS, text);
       case "require_data_stream" -> setRequirement(TargetRequirement.DATA_STREAM, text);
@@ -156,14 +177,32 @@ final class BulkAction {
     requirements.put(requirement, Options.parseBoolean(requirement.getParameterName(), text));
   }
 
-  /**
-   * The high-level Java clients send a create with the version -4, which stands for no document.
-   */
-  static void checkVersion(WriteItem.@Nullable Type type, @Nullable String text) {
-    if (text != null && !(type == WriteItem.Type.CREATE && text.equals("-4"))) {
-      throw ConvoyException.illegalArgument(
-          "parameter [version] is not supported; use [if_seq_no] and [if_primary_term]");
+  /** Returns null for a write without an external version. */
+  static @Nullable ExternalVersion parseVersion(
+      WriteItem.@Nullable Type type, @Nullable String text, @Nullable String versionType) {
+    if (versionType == null || versionType.equals("internal")) {
+      // The high-level Java clients send a create with the version -4, which stands for no
+      // document.
+      if (text != null && !(type == WriteItem.Type.CREATE && text.equals("-4"))) {
+        throw ConvoyException.illegalArgument(
+            "parameter [version] needs an external [version_type]; for concurrency control use [if_seq_no] and [if_primary_term]");
+      }
+      return null;
     }
+    if (!EXTERNAL_VERSION_TYPES.contains(versionType)) {
+      throw ConvoyException.illegalArgument("No version type match [" + versionType + "]");
+    }
+    if (text == null) {
+      throw ConvoyException.illegalArgument(
+          "[version_type] [" + versionType + "] needs a [version]");
+    }
+    long value = VERSION.matcher(text).matches() ? Long.parseUnsignedLong(text) : -1;
+    if (value < 0 || value > ExternalVersion.MAX_VALUE) {
+      throw ConvoyException.illegalArgument(
+          "[version] must be between 0 and %d but was [%s]"
+              .formatted(ExternalVersion.MAX_VALUE, text));
+    }
+    return new ExternalVersion(value, versionType.equals("external_gte"));
   }
 
   /** Parses {@code if_seq_no} or {@code if_primary_term}. */

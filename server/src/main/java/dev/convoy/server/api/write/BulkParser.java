@@ -133,13 +133,14 @@ public final class BulkParser {
       BulkAction action, int actionLineNumber, int sourceOffset, int sourceLength) {
     var write =
         new WriteItem(
-            Objects.requireNonNullElse(action.type, WriteItem.Type.INDEX),
-            action.id,
-            action.ifSeqNo,
-            action.ifPrimaryTerm,
-            body,
-            sourceOffset,
-            sourceLength);
+                Objects.requireNonNullElse(action.type, WriteItem.Type.INDEX),
+                action.id,
+                action.ifSeqNo,
+                action.ifPrimaryTerm,
+                body,
+                sourceOffset,
+                sourceLength)
+            .withExternalVersion(action.externalVersion);
     var item = new BulkItem(Objects.requireNonNullElse(action.target, defaultTarget), write);
     item.setRequirements(action.requirements);
     if (action.problem != null) {

@@ -9,6 +9,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.Capability;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.TargetRequirement;
@@ -74,7 +75,8 @@ final class WriteEndpoints {
   }
 
   void registerRoutes(Router router) {
-    Set<String> conditional = Route.addParameters(PARAMETERS, "if_seq_no", "if_primary_term");
+    Set<String> conditional =
+        Route.addParameters(PARAMETERS, "if_seq_no", "if_primary_term", "version");
     Set<String> indexing = Route.addParameters(conditional, "op_type");
     Route.Handler index = request -> writeDocument(request, readOperationType(request));
     router.addWithBody(
@@ -109,6 +111,10 @@ final class WriteEndpoints {
 
   private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
     long receivedNanos = stages.finishStage(WriteStage.RECEIVE, request.receivedNanos());
+    if (!request.getParameter("version_type", "internal").equals("internal")) {
+      throw ConvoyException.illegalArgument(
+          "an external [version_type] belongs on each action line");
+    }
     int maxItemCount =
         (int) Math.min(MAX_BULK_ITEMS, itemBudget.getLimitBytes() / ITEM_OVERHEAD_BYTES);
     List<BulkItem> items =
@@ -152,17 +158,19 @@ final class WriteEndpoints {
     if (sourceLength == 0 && type != WriteItem.Type.DELETE) {
       throw new ConvoyException(ErrorCode.PARSE, "request body is required");
     }
-    BulkAction.checkVersion(type, request.findParameter("version"));
     int sourceOffset = ByteOrderMark.skipMark(request.body(), 0, sourceLength);
     var write =
         new WriteItem(
-            type,
-            request.findParameter("id"),
-            readCondition(request, type, sourceOffset, "if_seq_no"),
-            readCondition(request, type, sourceOffset, "if_primary_term"),
-            request.body(),
-            sourceOffset,
-            sourceLength - sourceOffset);
+                type,
+                request.findParameter("id"),
+                readCondition(request, type, sourceOffset, "if_seq_no"),
+                readCondition(request, type, sourceOffset, "if_primary_term"),
+                request.body(),
+                sourceOffset,
+                sourceLength - sourceOffset)
+            .withExternalVersion(
+                BulkAction.parseVersion(
+                    type, request.findParameter("version"), request.findParameter("version_type")));
     var item = new BulkItem(request.getParameter("target"), write);
     return writeItems(
         request,
@@ -183,6 +191,15 @@ final class WriteEndpoints {
       Function<CheckpointToken, RestResponse> formatter) {
     WriteOptions options = WriteOptions.fromRequest(request);
     items.forEach(this::failIfOversized);
+    if (!Capability.EXTERNAL_VERSIONS.isActive(coordinator.getState().cluster())) {
+      items.stream()
+          .filter(item -> item.getResult() == null && item.getWrite().externalVersion() != null)
+          .forEach(
+              item ->
+                  item.fail(
+                      ConvoyException.shardUnavailable(
+                          "an external [version] is not available until every node has been upgraded")));
+    }
     failUnmetRequirements(request, items);
     long reservedBytes = (long) items.size() * ITEM_OVERHEAD_BYTES;
     itemBudget.reserve(reservedBytes);

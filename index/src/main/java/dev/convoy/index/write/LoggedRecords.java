@@ -2,20 +2,21 @@ package dev.convoy.index.write;
 
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.model.LogLineage;
+import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.DocumentView;
 import dev.convoy.model.merge.RecordSnapshot;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Tells, during the planning of one record, which documents a client wrote in the given epoch. */
-final class DocumentEpochs implements AutoCloseable {
+/** The records of the ids before the log record that is being planned. It opens them on demand. */
+final class LoggedRecords implements AutoCloseable {
   private final PreparedDocuments prepared;
   private final DocumentLookup lookup;
   private final long epoch;
   private @Nullable RecordSnapshot snapshot;
   private @Nullable DocumentView view;
 
-  DocumentEpochs(PreparedDocuments prepared, DocumentLookup lookup, long epoch) {
+  LoggedRecords(PreparedDocuments prepared, DocumentLookup lookup, long epoch) {
     this.prepared = prepared;
     this.lookup = lookup;
     this.epoch = epoch;
@@ -30,14 +31,18 @@ final class DocumentEpochs implements AutoCloseable {
     if (lineage.getBranch(document.seqNo()).epoch() != epoch) {
       return false;
     }
+    return findRecord(document.id())
+        .origins()
+        .streamOrigins()
+        .anyMatch(origin -> origin.branch().epoch() == epoch);
+  }
+
+  DocumentRecord findRecord(String id) throws IOException {
     if (view == null) {
       snapshot = lookup.acquireRecords();
       view = prepared.createView(snapshot);
     }
-    return view.findRecord(document.id())
-        .origins()
-        .streamOrigins()
-        .anyMatch(origin -> origin.branch().epoch() == epoch);
+    return view.findRecord(id);
   }
 
   @Override

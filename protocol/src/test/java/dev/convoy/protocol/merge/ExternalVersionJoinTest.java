@@ -1,0 +1,98 @@
+package dev.convoy.protocol.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
+import dev.convoy.model.ExternalVersion;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.Origin;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.SourceObject;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.FieldPath;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The joins that the simulator does not draw: equal versions, and updates and puts without one. */
+class ExternalVersionJoinTest {
+  private static final ShardId SHARD_ID = new ShardId(1, 0);
+
+  @ParameterizedTest
+  @CsvSource({"6,false,1", "6,true,1", "7,false,1", "7,true,2", "8,false,2"})
+  void laterLeaderWinsOnlyWithAVersionThatTheEarlierWouldAccept(
+      long version, boolean allowsEqual, int expectedEpoch) {
+    DocumentRecord earlier = createPut(1, new ExternalVersion(7, false));
+    DocumentRecord later = createPut(2, new ExternalVersion(version, allowsEqual));
+    DocumentRecord joined = joinBothWays(earlier, later);
+
+    assertThat(joined.source().toStringUtf8()).isEqualTo("{\"epoch\":%d}".formatted(expectedEpoch));
+    assertThat(joined.version()).isEqualTo(Math.max(7, version));
+    assertThat(findConflict(earlier, joined)).isNull();
+    assertThat(findConflict(later, joined)).isNull();
+  }
+
+  @Test
+  void updateOfAVoidedPutAppliesToTheHigherVersion() {
+    String patch = "{\"note\":1}";
+    DocumentOrigins origins =
+        createPut(2, new ExternalVersion(5, false))
+            .origins()
+            .applyUpdate(
+                createOrigin(2, 1),
+                FieldPath.listPaths(SourceObject.parse(patch.getBytes(StandardCharsets.UTF_8))));
+    var updated =
+        new DocumentRecord("id", origins, 6, ByteString.copyFromUtf8("{\"epoch\":2,\"note\":1}"));
+
+    assertThat(
+            joinBothWays(createPut(1, new ExternalVersion(7, false)), updated)
+                .source()
+                .toStringUtf8())
+        .isEqualTo("{\"epoch\":1,\"note\":1}");
+  }
+
+  @Test
+  void laterPutWithoutAVersionWinsAndLeavesAConflict() {
+    DocumentRecord versioned = createPut(1, new ExternalVersion(7, false));
+    var plain =
+        new DocumentRecord(
+            "id",
+            DocumentOrigins.NONE.applyPut(createOrigin(2, 0), EventVersion.NONE),
+            1,
+            ByteString.copyFromUtf8("{}"));
+    DocumentRecord joined = joinBothWays(versioned, plain);
+
+    assertThat(joined.source()).isEqualTo(plain.source());
+    assertThat(joined.accepts(new ExternalVersion(7, false))).isFalse();
+    assertThat(findConflict(versioned, joined)).isNotNull();
+  }
+
+  private static DocumentRecord joinBothWays(DocumentRecord first, DocumentRecord second) {
+    DocumentRecord joined = RecordJoin.joinRecords(first, second);
+    assertThat(RecordJoin.joinRecords(second, first)).isEqualTo(joined);
+    assertThat(RecordJoin.joinRecords(joined, first)).isEqualTo(joined);
+    assertThat(RecordJoin.joinRecords(joined, second)).isEqualTo(joined);
+    assertThat(DocumentRecord.fromMessage(joined.toMessage())).isEqualTo(joined);
+    return joined;
+  }
+
+  private static Conflict findConflict(DocumentRecord side, DocumentRecord joined) {
+    return RecordJoin.findConflict(SHARD_ID, side, joined, HighWaterMarks.EMPTY);
+  }
+
+  private static DocumentRecord createPut(int epoch, ExternalVersion version) {
+    return new DocumentRecord(
+        "id",
+        DocumentOrigins.NONE.applyVersioned(createOrigin(epoch, 0), true, version),
+        version.value(),
+        ByteString.copyFromUtf8("{\"epoch\":%d}".formatted(epoch)));
+  }
+
+  private static Origin createOrigin(int epoch, long seqNo) {
+    return new Origin(new Branch(epoch, 1), seqNo);
+  }
+}
