@@ -62,6 +62,7 @@ The [manual](../README.md#manual) describes today's.
 |---|---|
 | [segment-format](segment-format.md) | Lucene's codec or an own format |
 | [page-pool](page-pool.md) | Verifying a page once, and evicting without tracking readers |
+| [omitted-columns](omitted-columns.md) | Backups that write only the history, and why they download no merged segments |
 | [value-plans](value-plans.md) | Indexing values without producing their text |
 | [memory-tail](memory-tail.md) | Searching unflushed operations |
 | [flush-and-merge-policy](flush-and-merge-policy.md) | Flush size, merge policy and idle shards |

@@ -14,7 +14,7 @@ Since [journal-10](bugs/journal-10-search-reads-damaged-page.md), every byte tha
 | Pages on the heap, which the collector frees safely | Not built: the heap's shares already total 87% |
 | Off-heap pages without eviction | Prototype, on that Intel machine: 313 to 161 us in `SearchBenchmark`, against 160 without any verification, and 9.8 to 1.0 us per event |
 | Eviction after all earlier readers have ended | Not built: every reader of a segment would have to register, and one long scroll would stop the reuse of frames |
-| Eviction that readers detect (chosen) | See below |
+| Eviction that readers detect (chosen) | On an EPYC, `SearchBenchmark --events 2000000`, last round of two alternating runs: 143 and 116 us without the pool, 72 and 82 with it, with equal checksums |
 
 ## Design
 

@@ -21,3 +21,5 @@ directly: constant bytes, plus digits that are formatted eight at a time in one 
 ## Gain
 
 The prototype lowered indexing from 31.1 to 22.8 us per event on nine copies, and `EngineBenchmark` from 6.1 to 5.1 us, on that Intel machine.
+On an EPYC with other load, applying and indexing in `EngineBenchmark --events-per-snapshot 72 --events 3000000` fell from 2.55 and 2.71 us to 2.37 and 2.19 (last round of two
+alternating runs). Cache misses in the term tables and column arrays of 400 tails are most of the rest.

@@ -58,6 +58,7 @@ public interface ShardIndex extends ShardContents, Closeable {
    */
   void releaseWriter();
 
+  /** Calls {@link #buildColumns} first if the index {@link #lacksColumns}. */
   ShardSnapshot acquireSnapshot() throws IOException;
 
   @Override
@@ -88,8 +89,28 @@ public interface ShardIndex extends ShardContents, Closeable {
   /** Makes everything applied so far durable. Blocks; {@link #apply} continues meanwhile. */
   void flush() throws IOException;
 
+  /**
+   * Like {@link #flush}, but may write only the history, unless the index has been searched or has
+   * explicit ids. The indexing that a node puts off in this way is bounded.
+   */
+  void flushHistory() throws IOException;
+
+  /** Returns whether a segment has only its history. False until the shard is loaded. Cheap. */
+  boolean lacksColumns();
+
+  /**
+   * Rewrites every segment that has only its history, and lets no later one omit columns. Blocks.
+   */
+  void buildColumns() throws IOException;
+
   /** Runs the merges that the merge policy asks for, if any. Blocks; flushes continue meanwhile. */
   void merge() throws IOException;
+
+  /**
+   * Like {@link #merge}, but rewrites each document about half as often and keeps more segments,
+   * unless the index has been searched or has explicit ids.
+   */
+  void mergeLazily() throws IOException;
 
   /** Flushes, then merges down to {@code maxSegmentCount} segments. Blocks. */
   void forceMerge(int maxSegmentCount) throws IOException;

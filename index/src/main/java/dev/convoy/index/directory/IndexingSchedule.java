@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when an uncovered copy is indexed: once it is flushed and has been idle for a delay. The
- * delay grows with each attempt, so a copy that takes occasional writes costs little. Not
- * thread-safe.
+ * delay grows with each attempt, so a copy that takes occasional writes costs little. A copy
+ * without columns waits for its sealed files. Not thread-safe.
  */
 final class IndexingSchedule {
   private static final long INITIAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -38,6 +38,7 @@ final class IndexingSchedule {
       timer.idleSinceNanos = nowNanos;
     }
     return copy.index.getFlushedEnd() == end
+        && !copy.index.lacksColumns()
         && nowNanos - timer.idleSinceNanos
             >= Math.max(
                 timer.delayNanos,

@@ -79,7 +79,11 @@ final class DocumentReader {
     long seqNo = operation.seqNo();
     long timeBase = dictionary.getTimeBaseSeconds();
     Column column = dictionary.getRoot();
-    while (!(column = readEdge(dictionary, column, seqNo, literals).target()).isRoot()) {
+    while (true) {
+      column = readEdge(dictionary, column, seqNo, literals).target();
+      if (column.isRoot()) {
+        return;
+      }
       int index = column.templates().readIndex(bits, seqNo);
       ValuePlan plan = column.templates().getPlan(index, column.binding(), mapping);
       if (!plan.tryVisitValue(bits, timeBase, termWords, mapping, converter, visitor)) {

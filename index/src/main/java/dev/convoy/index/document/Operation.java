@@ -168,6 +168,10 @@ public final class Operation {
     return input == null ? null : PackedId.readFrom(input);
   }
 
+  public boolean hasExplicitId() {
+    return openSection(idOffset) != null;
+  }
+
   /** Returns false for an operation that only raises marks. */
   public boolean hasDocumentId() {
     return hasFlag(HAS_ID) || !hasFlag(IS_NOOP);

@@ -5,6 +5,7 @@ import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.format.Capability;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** The limits that the engines of one node share. Thread-safe. */
@@ -27,6 +28,13 @@ public final class EngineResources {
   final WriteLimits writeLimits;
 
   private final Predicate<Capability> isActive;
+
+  /** See {@link OmittedColumns}. */
+  final AtomicLong omittedColumnCost = new AtomicLong();
+
+  /** Limits the segments whose omitted columns are being built, each of which holds a tail. */
+  final Semaphore columnBuildPermits = new Semaphore(2, true);
+
   private final Semaphore scratchEnginePermits = new Semaphore(MAX_SCRATCH_ENGINES, true);
 
   /** Creates resources that do not limit dictionaries. */

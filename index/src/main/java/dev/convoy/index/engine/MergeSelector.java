@@ -2,6 +2,7 @@ package dev.convoy.index.engine;
 
 import dev.convoy.index.engine.segment.Segment;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,23 @@ final class MergeSelector {
         totalBytes += sizeBytes;
         largestBytes = Math.max(largestBytes, sizeBytes);
         if (to - from >= MIN_SOURCE_COUNT && totalBytes >= MIN_GROWTH_FACTOR * largestBytes) {
+          return new Range(from, to);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Like {@link #selectMerge}, but waits until a merge could take no further source. */
+  @Nullable Range selectWideMerge(List<Candidate> segments) {
+    for (int from = 0; from < segments.size(); from++) {
+      int to = findLargestEnd(segments, from, MAX_SOURCE_COUNT);
+      if (to - from == MAX_SOURCE_COUNT || to < segments.size()) {
+        LongSummaryStatistics sizes =
+            segments.subList(from, to).stream()
+                .mapToLong(segment -> Math.max(FLOOR_BYTES, segment.sizeBytes))
+                .summaryStatistics();
+        if (to - from >= MIN_SOURCE_COUNT && sizes.getSum() >= MIN_GROWTH_FACTOR * sizes.getMax()) {
           return new Range(from, to);
         }
       }

@@ -1,10 +1,13 @@
 package dev.convoy.index.engine;
 
 import dev.convoy.index.CompactionSpec;
+import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentContent;
 import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.index.engine.segment.SegmentWriter;
+import dev.convoy.index.engine.tail.TailHistory;
+import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
@@ -13,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +34,63 @@ record SegmentRewriter(
     void writeFiles(ShardCapture capture, PrefixFiles files) throws IOException;
   }
 
-  void merge() throws IOException {
+  void merge(boolean isWide) throws IOException {
     if (directory.listSegments().size() >= MergeSelector.MIN_SOURCE_COUNT) {
       runMerges(
-          shard ->
-              resources.mergeSelector.selectMerge(
-                  listCandidates(shard, Long.MAX_VALUE, shard.getFlushedDeletions())));
+          shard -> {
+            List<MergeSelector.Candidate> candidates =
+                listCandidates(shard, Long.MAX_VALUE, shard.getFlushedDeletions());
+            return isWide
+                ? resources.mergeSelector.selectWideMerge(candidates)
+                : resources.mergeSelector.selectMerge(candidates);
+          });
     }
+  }
+
+  /** Rewrites the segments that have only their history. */
+  void buildColumns() throws IOException {
+    if (engine.readShard(shard -> shard.getSegments().stream().noneMatch(Segment::lacksColumns))) {
+      return;
+    }
+    synchronized (engine.mergeLock) {
+      Segment segment;
+      while ((segment =
+              engine.<@Nullable Segment>readShard(SegmentRewriter::retainSegmentWithoutColumns))
+          != null) {
+        resources.columnBuildPermits.acquireUninterruptibly();
+        try {
+          commitSegment(List.of(indexSegment(segment)), null, LoadedShard::addMergedSegment);
+        } finally {
+          resources.columnBuildPermits.release();
+          segment.release();
+        }
+        directory.deleteObsoleteFiles();
+      }
+    }
+  }
+
+  private static @Nullable Segment retainSegmentWithoutColumns(LoadedShard shard) {
+    Optional<Segment> segment =
+        shard.getSegments().stream().filter(Segment::lacksColumns).findFirst();
+    segment.ifPresent(Segment::retain);
+    return segment.orElse(null);
+  }
+
+  private SegmentContent indexSegment(Segment segment) {
+    History history = TailHistory.copyToHeap(segment.getHistory());
+    return new SegmentContent(
+        history,
+        TailIndexer.forAllFields(resources.maxTailColumnBytes)
+            .indexHistory(history, segment.getDecoder()),
+        0,
+        segment.getRequiredEnd(),
+        segment.readReplacedSeqNos(),
+        segment.readDecoderState());
   }
 
   void forceMerge(int maxSegmentCount) throws IOException {
     engine.flush();
+    engine.buildColumns();
     // Later segments and deletions are ignored, or continuous writes would never let it finish.
     long end = engine.getFlushedEnd();
     SeqNoSet deletions = engine.readShard(LoadedShard::getFlushedDeletions);
@@ -51,6 +101,11 @@ record SegmentRewriter(
   }
 
   void compact(CompactionSpec spec) throws IOException {
+    // After this flush, no segment below the end can still appear without columns.
+    if (engine.getFlushedEnd() < spec.end()) {
+      engine.flush();
+    }
+    engine.buildColumns();
     replacePrefix(
         spec.end(),
         (capture, files) ->
@@ -130,10 +185,19 @@ record SegmentRewriter(
     }
   }
 
+  private static List<Segment> listMergeSources(LoadedShard shard) {
+    List<Segment> segments = shard.listMergeableSegments();
+    int from = segments.size();
+    while (from > 0 && !segments.get(from - 1).lacksColumns()) {
+      from--;
+    }
+    return segments.subList(from, segments.size());
+  }
+
   /** Describes the segments that start below {@code end}. */
   private static List<MergeSelector.Candidate> listCandidates(
       LoadedShard shard, long end, SeqNoSet deletions) {
-    return shard.listMergeableSegments().stream()
+    return listMergeSources(shard).stream()
         .takeWhile(segment -> segment.getName().firstSeqNo() < end)
         .map(segment -> MergeSelector.Candidate.of(segment, deletions))
         .toList();
@@ -146,7 +210,7 @@ record SegmentRewriter(
     }
     // Purging a document whose deletion is not durable would lose it in a crash.
     SeqNoSet deletions = shard.getFlushedDeletions();
-    List<Segment> sources = shard.listMergeableSegments().subList(range.from(), range.to());
+    List<Segment> sources = listMergeSources(shard).subList(range.from(), range.to());
     boolean hasDeletions =
         sources.stream()
             .anyMatch(segment -> MergeSelector.Candidate.of(segment, deletions).hasDeletions());

@@ -1,5 +1,7 @@
 package dev.convoy.index.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.MalformedRecordException;
@@ -56,6 +58,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private final EngineResources resources;
   private final SegmentRewriter rewriter;
   private final DictionaryAccount dictionaries;
+  private final OmittedColumns omittedColumns;
 
   /** Visible so that a test can suspend a merge. */
   final Object mergeLock = new Object();
@@ -108,6 +111,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     this.directory = directory;
     this.resources = resources;
     this.dictionaries = new DictionaryAccount(resources.dictionaries);
+    this.omittedColumns = new OmittedColumns(resources.omittedColumnCost);
     this.searchViews = new ViewCache(shardId, sourceId, TailIndexer.Scope.ALL_FIELDS);
     this.lookupViews = new ViewCache(shardId, sourceId, TailIndexer.Scope.IDS);
     this.appliedEnd = directory.getEnd();
@@ -186,7 +190,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public ShardSnapshot.@Nullable StoredDocument findDocument(String id) throws IOException {
-    try (ShardSnapshot snapshot = acquireScopedSnapshot(lookupViews)) {
+    try (ShardSnapshot snapshot = acquireLookupSnapshot()) {
       long seqNo = snapshot.findSeqNo(id);
       return seqNo < 0 ? null : snapshot.readDocument(seqNo);
     }
@@ -200,15 +204,21 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public RecordSnapshot acquireRecords() throws IOException {
-    return acquireScopedSnapshot(lookupViews);
+    return acquireLookupSnapshot();
   }
 
   @Override
   public ShardSnapshot acquireSnapshot() throws IOException {
-    if (!isSearched) {
+    // The term directory reads every empty write index.
+    if (!isSearched && appliedEnd > 0) {
       isSearched = true;
+      omittedColumns.requireColumns();
     }
-    return acquireScopedSnapshot(searchViews);
+    ShardSnapshot snapshot;
+    while ((snapshot = tryAcquireSnapshot(searchViews)) == null) {
+      buildColumns();
+    }
+    return snapshot;
   }
 
   @Override
@@ -271,20 +281,52 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public void flush() throws IOException {
+    flushTails(/* mayOmitColumns= */ false);
+  }
+
+  @Override
+  public void flushHistory() throws IOException {
+    flushTails(/* mayOmitColumns= */ true);
+  }
+
+  @Override
+  public boolean lacksColumns() {
+    return !omittedColumns.isEmpty();
+  }
+
+  @Override
+  public void buildColumns() throws IOException {
+    omittedColumns.requireColumns();
+    rewriter.buildColumns();
+  }
+
+  private void flushTails(boolean mayOmitColumns) throws IOException {
     synchronized (flushLock) {
       if (getFlushedEnd() == appliedEnd) {
         return;
       }
       // Tails that a failed flush froze go first, so retries on a full disk freeze no more.
-      flushFrozenTails();
+      flushFrozenTails(mayOmitColumns);
       updateShard(LoadedShard::freezeTail);
-      flushFrozenTails();
+      flushFrozenTails(mayOmitColumns);
     }
   }
 
   @Override
   public void merge() throws IOException {
-    rewriter.merge();
+    if (lacksColumns()) {
+      buildColumns();
+    }
+    rewriter.merge(/* isWide= */ false);
+  }
+
+  @Override
+  public void mergeLazily() throws IOException {
+    if (omittedColumns.areColumnsRequired()) {
+      merge();
+    } else {
+      rewriter.merge(/* isWide= */ true);
+    }
   }
 
   @Override
@@ -366,6 +408,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       isClosed = true;
       releaseWriter();
       idleSummary = null;
+      omittedColumns.countSegments(List.of());
       unloadShard();
     } finally {
       stateLock.unlock();
@@ -431,11 +474,15 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
     updateLock.lock();
     try {
-      if (limitsBacklog && getSearchBacklog() + estimateIndexingCost(batch) > MAX_SEARCH_BACKLOG) {
-        // Until the applied end advances, searches take this view and leave the indexers alone.
-        acquireScopedSnapshot(searchViews).close();
+      // Until the applied end advances, searches take this view and leave the indexers alone.
+      ShardSnapshot previous =
+          limitsBacklog && getSearchBacklog() + estimateIndexingCost(batch) > MAX_SEARCH_BACKLOG
+              ? tryAcquireSnapshot(searchViews)
+              : null;
+      if (previous != null) {
+        previous.close();
         appendBatch(batch);
-        createSnapshot(searchViews).close();
+        requireNonNull(tryCreateSnapshot(searchViews)).close();
       } else {
         appendBatch(batch);
       }
@@ -477,6 +524,10 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     return Math.max(batch.operationCount(), batch.bytes().length / SMALL_OPERATION_BYTES);
   }
 
+  static int estimateIndexingCost(History history) {
+    return Math.max(history.operationCount(), history.byteCount() / SMALL_OPERATION_BYTES);
+  }
+
   /** Calls {@code action} under the state lock, after loading the shard if necessary. */
   <T extends @Nullable Object> T readShard(Function<LoadedShard, T> action) throws IOException {
     stateLock.lock();
@@ -514,6 +565,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     if (loadedShard == null) {
       loadedShard = LoadedShard.load(directory, sourceId, decoder, dictionaries, resources);
       idleSummary = null;
+      omittedColumns.countSegments(loadedShard.getSegments());
       resources.loadedShards.registerEngine(this, loadedShard);
     }
     return loadedShard;
@@ -529,7 +581,12 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
   }
 
-  private ShardSnapshot acquireScopedSnapshot(ViewCache cache) throws IOException {
+  private ShardSnapshot acquireLookupSnapshot() throws IOException {
+    return requireNonNull(tryAcquireSnapshot(lookupViews));
+  }
+
+  /** Returns null if {@code cache} needs columns that a segment lacks. */
+  private @Nullable ShardSnapshot tryAcquireSnapshot(ViewCache cache) throws IOException {
     if (!isRecentlyUsed) {
       isRecentlyUsed = true;
     }
@@ -540,13 +597,21 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
     synchronized (cache) {
       snapshot = cache.findSnapshot(minEnd);
-      return snapshot != null ? snapshot : createSnapshot(cache);
+      return snapshot != null ? snapshot : tryCreateSnapshot(cache);
     }
   }
 
-  private ShardSnapshot createSnapshot(ViewCache cache) throws IOException {
-    ShardSnapshot snapshot =
-        cache.createSnapshot(readShard(shard -> cache.captureState(shard, appliedCost)));
+  private @Nullable ShardSnapshot tryCreateSnapshot(ViewCache cache) throws IOException {
+    ViewCache.Capture capture =
+        this.<ViewCache.@Nullable Capture>readShard(
+            shard ->
+                cache.needsColumns() && lacksColumns()
+                    ? null
+                    : cache.captureState(shard, appliedCost));
+    if (capture == null) {
+      return null;
+    }
+    ShardSnapshot snapshot = cache.createSnapshot(capture);
     // The new columns may exceed the tail's estimate.
     stateLock.lock();
     try {
@@ -566,17 +631,24 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     return new RetainedHistory(segment.getHistory(), segment);
   }
 
-  private void flushFrozenTails() throws IOException {
-    for (LoadedShard.FrozenTail frozen : readShard(LoadedShard::listFrozenTails)) {
+  private ColumnSet selectColumns(LoadedShard.FrozenTail frozen, boolean mayOmitColumns) {
+    if (frozen.tail().hasExplicitIds()) {
+      omittedColumns.requireColumns();
+    }
+    if (mayOmitColumns && omittedColumns.mayOmitColumns(estimateIndexingCost(frozen.history()))) {
+      return new ColumnSet.Omitted(frozen.tail().getDocumentCount());
+    }
+    synchronized (searchViews) {
+      return frozen
+          .tail()
+          .getIndexer(TailIndexer.Scope.ALL_FIELDS)
+          .indexHistory(frozen.history(), frozen.decoder());
+    }
+  }
 
-      ColumnSet columns;
-      synchronized (searchViews) {
-        columns =
-            frozen
-                .tail()
-                .getIndexer(TailIndexer.Scope.ALL_FIELDS)
-                .indexHistory(frozen.history(), frozen.decoder());
-      }
+  private void flushFrozenTails(boolean mayOmitColumns) throws IOException {
+    for (LoadedShard.FrozenTail frozen : readShard(LoadedShard::listFrozenTails)) {
+      ColumnSet columns = selectColumns(frozen, mayOmitColumns);
       var content =
           new SegmentContent(
               frozen.history(),
@@ -597,6 +669,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
           shard -> {
             invalidateViews();
             change.accept(shard);
+            omittedColumns.countSegments(shard.getSegments());
             directory.replaceSegments(shard.listFileNames());
             resources.loadedShards.registerEngine(this, shard);
           });

@@ -116,7 +116,7 @@ final class ShardView {
    */
   @Nullable ShardView tryReplaceFlushedTail() {
     Segment segment = capture.tails().isEmpty() ? null : listTails().getFirst().getFlushedSegment();
-    if (segment == null || !segment.tryRetain()) {
+    if (segment == null || segment.lacksColumns() || !segment.tryRetain()) {
       return null;
     }
     try {

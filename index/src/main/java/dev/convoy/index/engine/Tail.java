@@ -44,6 +44,7 @@ final class Tail {
   private final ColumnSizeEstimator columnSize = new ColumnSizeEstimator();
   private int columnCount;
   private boolean endsWithReset;
+  private boolean hasExplicitIds;
 
   private final Set<PinnedView> pins = ConcurrentHashMap.newKeySet();
   private volatile @Nullable TombstoneIndex tombstones;
@@ -72,6 +73,7 @@ final class Tail {
     endsWithReset = operation.isReset();
     if (operation.kind() == Operation.Kind.INDEX) {
       documentCount++;
+      hasExplicitIds = hasExplicitIds || operation.hasExplicitId();
       columnSize.addDocument(operation, decoder);
     }
     if (operation.replacedSeqNo() >= 0) {
@@ -119,6 +121,10 @@ final class Tail {
 
   int getDocumentCount() {
     return documentCount;
+  }
+
+  boolean hasExplicitIds() {
+    return hasExplicitIds;
   }
 
   boolean endsWithReset() {

@@ -53,6 +53,10 @@ final class ViewCache {
     return current != null && current.isShared();
   }
 
+  boolean needsColumns() {
+    return scope == TailIndexer.Scope.ALL_FIELDS;
+  }
+
   boolean hasView() {
     return view != null;
   }

@@ -36,6 +36,29 @@ class MergeSelectorTest {
     assertThat(mergedBytes).isLessThan(3 * flushedBytes);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 1000})
+  void wideMergesRewriteEachFlushOnce(int maxValueCount) {
+    var selector = new MergeSelector(maxValueCount);
+    var segments = new ArrayList<Candidate>();
+    long mergedBytes = 0;
+    for (int count = 0; count < 600; count++) {
+      segments.add(new Candidate(3_500_000, 1, false));
+      Range range = selector.selectWideMerge(segments);
+      if (range != null) {
+        List<Candidate> sources = segments.subList(range.from(), range.to());
+        var merged =
+            new Candidate(
+                sources.stream().mapToLong(Candidate::sizeBytes).sum(), sources.size(), false);
+        sources.clear();
+        sources.add(merged);
+        mergedBytes += merged.sizeBytes();
+      }
+    }
+    assertThat(mergedBytes).isBetween(560 * 3_500_000L, 600 * 3_500_000L);
+    assertThat(segments).hasSizeLessThan(80);
+  }
+
   @Test
   void leavesNoSmallSegmentsInsideBacklog() {
     var random = new SplittableRandom(1);

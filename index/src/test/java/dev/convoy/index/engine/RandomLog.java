@@ -75,6 +75,7 @@ final class RandomLog implements Closeable {
   private final List<String> usedIds = new ArrayList<>();
   private ShardWriter writer;
   private long term = 1;
+  private boolean hasExplicitIds = true;
 
   /** {@code fields} holds each field's values: numbers, strings or coordinate maps. */
   record ExpectedDocument(ShardSnapshot.StoredDocument stored, Map<String, List<Object>> fields) {}
@@ -90,6 +91,10 @@ final class RandomLog implements Closeable {
     hasArrays = (seed & 1) != 0;
     hasUpdates = (seed & 2) != 0;
     writer = primary.openWriter(1, term);
+  }
+
+  void setHasExplicitIds(boolean value) {
+    hasExplicitIds = value;
   }
 
   ShardEngine getPrimary() {
@@ -177,7 +182,7 @@ final class RandomLog implements Closeable {
 
   private WriteItem createItem(Map<String, List<Object>> fields) {
     boolean isUpdate = hasUpdates && !usedIds.isEmpty() && random.nextInt(4) == 0;
-    String newId = random.nextBoolean() ? null : "id-" + random.nextLong();
+    String newId = !hasExplicitIds || random.nextBoolean() ? null : "id-" + random.nextLong();
     String id = isUpdate ? usedIds.get(random.nextInt(usedIds.size())) : newId;
     boolean isDelete = isUpdate && random.nextBoolean();
     byte[] source = isDelete ? new byte[0] : Json.MAPPER.writeValueAsBytes(fields);

@@ -29,6 +29,9 @@ public enum Capability {
 
   /** Puts and deletes with the client's version, in requests, records and merges. */
   EXTERNAL_VERSIONS(FeatureLevel.CAPABILITIES),
+
+  /** A backup that nobody searches may write segments that hold only the history. */
+  OMITTED_COLUMNS(FeatureLevel.CAPABILITIES),
   ;
 
   private final FeatureLevel level;

@@ -1,7 +1,6 @@
 package dev.convoy.server.admin;
 
 import dev.convoy.index.ShardIndex;
-import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardStatistics;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -207,8 +206,8 @@ public final class CopyService implements Transport.RequestHandler {
     if (copy.getState() == ShardService.State.RECOVERING) {
       return;
     }
-    try (ShardSnapshot snapshot = copy.getIndex().acquireSnapshot()) {
-      if (!snapshot.getLineage().getMarks().covers(marks)) {
+    try {
+      if (!copy.getIndex().getLineage().getMarks().covers(marks)) {
         throw ConvoyException.shardUnavailable("the copy has a forked log, which lacks the write");
       }
     } catch (IOException failure) {

@@ -5,6 +5,7 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -93,13 +94,10 @@ final class CopyMaintenance {
     }
 
     Long dueNanos = mergeAtNanos;
-    if (dueNanos != null && nowNanos - dueNanos >= 0 && hasSpaceForMerge()) {
-      startExclusively(
-          merging,
-          () -> {
-            mergeAtNanos = null;
-            return runAsync(index::merge, context.mergers);
-          });
+    if (index.lacksColumns() && !mayOmitColumns()) {
+      startColumnBuild();
+    } else if (dueNanos != null && nowNanos - dueNanos >= 0) {
+      startMerge(isLeaderGeneration() ? index::mergeLazily : index::merge);
     }
     if (nowNanos - uploadCheckAtNanos >= 0) {
       // Randomized: uploads that start in the same tick take every core and delay acknowledgements.
@@ -108,6 +106,38 @@ final class CopyMaintenance {
         startExclusively(uploading, () -> upload(idle));
       }
     }
+  }
+
+  /** Builds the columns that flushes have omitted, and then runs the merges that they put off. */
+  void startColumnBuild() {
+    startMerge(copy.getIndex()::merge);
+  }
+
+  private void startMerge(IndexOperation merge) {
+    if (hasSpaceForMerge()) {
+      startExclusively(
+          merging,
+          () -> {
+            mergeAtNanos = null;
+            return runAsync(merge, context.mergers);
+          });
+    }
+  }
+
+  /** Returns whether searches are optional here. The index notices by itself if one arrives. */
+  private boolean isLeaderGeneration() {
+    IndexInfo index = context.metadata.getState().indices().get(copy.getShardId().indexUuid());
+    return index != null && !index.getStream().isEmpty() && !isReadReplica();
+  }
+
+  /** Such a backup will take its sealed files from the store, and so may never need columns. */
+  private boolean mayOmitColumns() {
+    ShardPlacement placement = findPlacement();
+    return placement != null
+        && !placement.getPrimary().equals(context.nodeName)
+        && context.commitStore != null
+        && isLeaderGeneration()
+        && Capability.OMITTED_COLUMNS.isActive(context.metadata.getState().cluster());
   }
 
   /** Returns whether nothing becomes due until the next write or change of placement. */
@@ -208,7 +238,7 @@ final class CopyMaintenance {
 
   private CompletableFuture<?> flush() {
     return runAsync(
-            copy.getIndex()::flush,
+            mayOmitColumns() ? copy.getIndex()::flushHistory : copy.getIndex()::flush,
             context.flushers,
             failure -> copy.failures.reportStepFailure(CopyFailureReporter.Step.FLUSH, failure))
         .thenRun(
@@ -249,7 +279,10 @@ final class CopyMaintenance {
   private boolean isUploadDue(boolean idle) {
     ShardPlacement placement = findPlacement();
     // A pending merge is about to replace files.
-    if (placement == null || hasCorruptFile || (idle && (merging.get() || mergeAtNanos != null))) {
+    if (placement == null
+        || hasCorruptFile
+        || copy.getIndex().lacksColumns()
+        || (idle && (merging.get() || mergeAtNanos != null))) {
       return false;
     }
     return uploadPolicy.isUploadDue(

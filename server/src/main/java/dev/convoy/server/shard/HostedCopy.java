@@ -209,6 +209,15 @@ final class HostedCopy implements ShardService.LocalCopy {
   }
 
   @Override
+  public boolean tryPrepareSearch() {
+    boolean lacksColumns = index.lacksColumns();
+    if (lacksColumns) {
+      maintenance.startColumnBuild();
+    }
+    return !lacksColumns;
+  }
+
+  @Override
   public boolean isSettling() {
     if (isSettled) {
       return context.diskSpace.isExhausted() && getStalenessNanos() > SETTLED_STALENESS_NANOS;

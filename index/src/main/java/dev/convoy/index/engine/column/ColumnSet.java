@@ -23,6 +23,29 @@ public interface ColumnSet {
     return new BytesRef(Sha256.computeHash(id.getBytes(StandardCharsets.UTF_8)), 0, ID_TERM_BYTES);
   }
 
+  /** Stands for the columns of documents without explicit ids, in a segment that omits them. */
+  record Omitted(int documentCount) implements ColumnSet {
+    @Override
+    public int getDocumentCount() {
+      return documentCount;
+    }
+
+    @Override
+    public boolean isSortedByTimestamp() {
+      return false;
+    }
+
+    @Override
+    public List<String> listFields() {
+      return List.of();
+    }
+
+    @Override
+    public @Nullable Column findColumn(String field) {
+      return null;
+    }
+  }
+
   /** Returns the number of documents, deleted ones included. */
   int getDocumentCount();
 

@@ -63,6 +63,7 @@ public final class Segment implements ColumnSet {
   private final int maxValueCount;
   private final int purgedCount;
   private final boolean endsWithReset;
+  private final boolean lacksColumns;
   private volatile SoftReference<@Nullable RecordDecoder> decoder =
       new SoftReference<@Nullable RecordDecoder>(null);
 
@@ -99,6 +100,7 @@ public final class Segment implements ColumnSet {
     maxValueCount = metadata.readVarInt();
     purgedCount = metadata.readVarInt();
     endsWithReset = metadata.remaining() > 0 && metadata.readBoolean();
+    lacksColumns = metadata.remaining() > 0 && metadata.readBoolean();
     if (Math.max(documentCount, replacedCount) > history.operationCount()) {
       throw new CorruptDataException(name + " has more documents or deletions than operations");
     }
@@ -269,13 +271,28 @@ public final class Segment implements ColumnSet {
 
   @Override
   public List<String> listFields() {
+    checkHasColumns();
     return List.copyOf(columns.keySet());
   }
 
   @Override
   public @Nullable Column findColumn(String field) {
     LazyColumn column = columns.get(field);
+    if (column == null && !field.equals(ID_FIELD)) {
+      checkHasColumns();
+    }
     return column == null ? null : column.openColumn(field, input);
+  }
+
+  /** Returns whether the file has only the history. None of its documents has an explicit id. */
+  public boolean lacksColumns() {
+    return lacksColumns;
+  }
+
+  private void checkHasColumns() {
+    if (lacksColumns) {
+      throw new IllegalStateException("the columns of segment " + name + " have not been built");
+    }
   }
 
   private static final class LazyColumn {

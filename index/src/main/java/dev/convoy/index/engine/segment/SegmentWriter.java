@@ -73,7 +73,12 @@ public final class SegmentWriter {
       HistoryFormat.write(sources.stream().map(SegmentContent::history).toList(), output, metadata);
       writeShardState(sources, output, metadata);
       writeColumns(sources, purge, output, metadata);
-      if (sources.getLast().decoderState().endsWithReset()) {
+      boolean endsWithReset = sources.getLast().decoderState().endsWithReset();
+      boolean lacksColumns = sources.getFirst().columns() instanceof ColumnSet.Omitted;
+      if (endsWithReset || lacksColumns) {
+        metadata.writeBoolean(endsWithReset);
+      }
+      if (lacksColumns) {
         metadata.writeBoolean(true);
       }
       var name = new SegmentName(firstSeqNo, end, output.finishFile(metadata));
@@ -152,6 +157,14 @@ public final class SegmentWriter {
       SegmentOutput output,
       ByteWriter metadata)
       throws IOException {
+    if (contents.getFirst().columns() instanceof ColumnSet.Omitted(int documentCount)) {
+      metadata.writeVarLong(documentCount);
+      metadata.writeBoolean(/* isSorted */ false);
+      metadata.writeBoolean(/* hasNextColumn */ false);
+      metadata.writeVarLong(/* maxValueCount */ 0);
+      metadata.writeVarLong(/* purgedCount */ 0);
+      return;
+    }
     List<ColumnSet> sources =
         contents.stream()
             .map(SegmentContent::columns)

@@ -81,6 +81,21 @@ public final class TailHistory {
         origins);
   }
 
+  /** Returns a copy of {@code history} that a {@link TailIndexer} can read. */
+  public static History copyToHeap(History history) {
+    long[] operationOffsets = new long[history.operationCount()];
+    history.operationOffsets().copyTo(operationOffsets, 0, operationOffsets.length);
+    return new History(
+        history.firstSeqNo(),
+        history.operationCount(),
+        history.endDigest(),
+        history.byteCount(),
+        new HeapBytes(history.bytes().copyRange(0, history.byteCount())),
+        new LongArray.OfLongs(operationOffsets),
+        history.seekPoints(),
+        history.origins());
+  }
+
   private void addSeekPoint(long seqNo) {
     seekSeqNos = GrowableArrays.ensureIndex(seekSeqNos, seekPointCount);
     seekOffsets = GrowableArrays.ensureIndex(seekOffsets, seekPointCount);

@@ -295,6 +295,9 @@ public record LocalReader(
     if (request.mayBeDeclined() && state == ShardService.State.STARTED && copy.isSettling()) {
       return createStaleFailure(target, "is catching up", true);
     }
+    if (request.mayBeDeclined() && !copy.tryPrepareSearch()) {
+      return createStaleFailure(target, "is building its columns", true);
+    }
     // The staleness bound holds only for a snapshot that is acquired after it was read.
     long stalenessNanos = copy.getStalenessNanos();
     if (admission.mayLackRefreshedWrites(stalenessNanos)) {
