@@ -20,6 +20,8 @@ public enum Capability {
 
   /** Segments have value orders and impacts, and sealed ones are in version 2. */
   SEARCH_INDEXES(FeatureLevel.CAPABILITIES),
+  /** The impairments THROTTLED, CPU_STEAL and SLOW_COMMITS. */
+  SLOW_NODES(FeatureLevel.CAPABILITIES),
 
   /** An alias can have a write index, which makes its JSON an object. */
   WRITE_ALIASES(FeatureLevel.CAPABILITIES),

@@ -67,6 +67,7 @@ public final class HealthMonitor {
             new Assessment(
                 assessment.state,
                 problems.stream()
+                    .filter(problem -> !problem.getInformational())
                     .map(
                         problem ->
                             new Health(

@@ -29,6 +29,7 @@ import dev.convoy.server.metadata.client.ControllerDirectory;
 import dev.convoy.server.metadata.client.DeletionChecker;
 import dev.convoy.server.metadata.client.ImpairmentSampler;
 import dev.convoy.server.metadata.client.LeaderClient;
+import dev.convoy.server.metadata.client.LoadSampler;
 import dev.convoy.server.metadata.client.MetadataCodec;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.metadata.client.NotLeaderResponse;
@@ -69,6 +70,7 @@ public final class MetadataNode implements MetadataService, Closeable {
   private final Transport transport;
   private final Async timer;
   private final Async samplerThread;
+  private final Async loadTimer;
 
   /** A check can read a whole merged index, which must not delay a survey. */
   private final Async deletionCheckThread;
@@ -92,6 +94,7 @@ public final class MetadataNode implements MetadataService, Closeable {
       throws IOException {
     timer = new Async(executors, "metadata-timer");
     samplerThread = new Async(executors, "shard-sampler");
+    loadTimer = new Async(executors, "load-sampler");
     deletionCheckThread = new Async(executors, "deletion-check");
     this.config = config;
     this.transport = transport;
@@ -146,7 +149,8 @@ public final class MetadataNode implements MetadataService, Closeable {
   /** Lets the controller survey this node's shards, for lifecycle policies and switchovers. */
   public void attachShards(ShardService shards) {
     addListener(new DeletionChecker(config.nodeName(), this, shards, deletionCheckThread));
-    ImpairmentSampler.registerHandlers(transport, shards::getLogWait);
+    ImpairmentSampler.registerHandlers(
+        transport, shards::getLogWait, LoadSampler.start(loadTimer, shards::takeWriteStatistics));
     var sampler = new ShardSampler(config.nodeName(), shards, this, searchCounts);
     transport.registerRequestHandler(
         Action.SHARD_SURVEY,
@@ -293,6 +297,10 @@ public final class MetadataNode implements MetadataService, Closeable {
     return obstacle != null ? obstacle : WriteObstacle.findNodeObstacle(state, config.nodeName());
   }
 
+  public String getNodeName() {
+    return config.nodeName();
+  }
+
   public ControllerAdministration getControllerAdministration() {
     return administration;
   }
@@ -306,6 +314,7 @@ public final class MetadataNode implements MetadataService, Closeable {
   public void close() throws IOException {
     timer.close();
     samplerThread.close();
+    loadTimer.close();
     deletionCheckThread.close();
     replica.close();
     if (controller != null) {

@@ -53,12 +53,17 @@ public final class MonitorRegistry {
    * gauge {@code convoy_health_problem} with the tag {@code check=name} is 1.
    */
   public void addHealthCheck(String name, HealthCheck check) {
-    addCheck(new RegisteredCheck(name, check, false));
+    addCheck(new RegisteredCheck(name, check, Severity.WARNING));
   }
 
   /** As {@link #addHealthCheck}, for a problem that stops writes and so makes the cluster red. */
   public void addCriticalHealthCheck(String name, HealthCheck check) {
-    addCheck(new RegisteredCheck(name, check, true));
+    addCheck(new RegisteredCheck(name, check, Severity.CRITICAL));
+  }
+
+  /** As {@link #addHealthCheck}, for a problem that leaves the cluster's status as it is. */
+  public void addInformationalHealthCheck(String name, HealthCheck check) {
+    addCheck(new RegisteredCheck(name, check, Severity.INFORMATIONAL));
   }
 
   public List<HealthProblem> listProblems() {
@@ -71,7 +76,8 @@ public final class MonitorRegistry {
                 .setNode(nodeName)
                 .setCheck(registered.name)
                 .setReason(reason)
-                .setCritical(registered.isCritical)
+                .setCritical(registered.severity == Severity.CRITICAL)
+                .setInformational(registered.severity == Severity.INFORMATIONAL)
                 .build());
       }
     }
@@ -87,7 +93,13 @@ public final class MonitorRegistry {
         registered.name);
   }
 
-  private record RegisteredCheck(String name, HealthCheck check, boolean isCritical) {}
+  private record RegisteredCheck(String name, HealthCheck check, Severity severity) {}
+
+  private enum Severity {
+    INFORMATIONAL,
+    WARNING,
+    CRITICAL
+  }
 
   /** A condition that needs an operator's attention. */
   @FunctionalInterface

@@ -6,10 +6,12 @@ import dev.convoy.model.Json;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo.Impairment;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.placement.Impairments;
 import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.metadata.MetadataNode;
@@ -36,6 +38,28 @@ public record FailoverStatus(MetadataNode metadata) {
         "convoy.failover.excluded.members",
         () -> getCluster().getLeadership().getExcludedMembersCount());
     monitor.addCriticalHealthCheck("writes", this::findWriteProblem);
+    monitor.addHealthCheck(
+        "throttled", () -> getImpairment() == Impairment.THROTTLED ? describeImpairment() : null);
+    // Some machines of a large cluster are always slow, which must not keep it from being green.
+    monitor.addInformationalHealthCheck(
+        "impaired", () -> getImpairment() == Impairment.THROTTLED ? null : describeImpairment());
+  }
+
+  /** As {@link #describeWritability}, but a slow node sends the load balancer to other nodes. */
+  public ObjectNode describeNodeWritability() {
+    ObjectNode body = describeWritability();
+    return body.path("writable").asBoolean()
+            && Impairments.shouldDivertClients(metadata.getState(), metadata.getNodeName())
+        ? body.put("writable", false).put("reason", describeImpairment())
+        : body;
+  }
+
+  private Impairment getImpairment() {
+    return Impairments.getImpairment(metadata.getState(), metadata.getNodeName());
+  }
+
+  private @Nullable String describeImpairment() {
+    return Impairments.describeCause(getImpairment());
   }
 
   /** A follower is not meant to take writes. */

@@ -1,10 +1,12 @@
 package dev.convoy.protocol.controller.placement;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.ImpairmentSurvey;
 import dev.convoy.model.proto.ImpairmentSurveyRequest;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeInfo.Impairment;
+import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the nodes whose heartbeats arrive although their disk or one of their links does not work,
- * and records {@link NodeInfo#getImpairment}, which makes their primaries hand over.
+ * or that are {@linkplain SlowNodeDetector slow}, and records {@link NodeInfo#getImpairment}, which
+ * makes their primaries hand over.
  *
  * <p>It works in rounds, in each of which all live nodes answer the same survey. A symptom counts
  * only if other nodes lack it in that round, so general overload or a dead peer impairs no node.
@@ -42,11 +45,16 @@ public final class ImpairmentDetector {
   /** The rounds that a node without progress gets for its handovers. */
   static final int HANDOVER_ROUNDS = 5;
 
+  /** Each step of a handover waits for a throttled node to run, so an election is faster. */
+  private static final int THROTTLED_HANDOVER_ROUNDS = 1;
+
   private static final int ROUNDS_PER_SEED_PROBE = 5;
   private static final int MAX_SUSPECTED_ADDRESSES = 32;
 
   /** By session id, so that a restarted node starts without symptoms. */
   private final Map<Long, History> histories = new HashMap<>();
+
+  private final SlowNodeDetector slowNodes = new SlowNodeDetector();
 
   private Set<String> suspectedAddresses = Set.of();
   private long round;
@@ -92,12 +100,14 @@ public final class ImpairmentDetector {
     histories.keySet().retainAll(liveSessions);
     Set<String> disputed = findDisputedAddresses(state, request, answers);
     recordLogWaits(answers);
+    recordLoads(transaction, answers, liveSessions);
     answers.forEach((node, survey) -> getHistory(node).recordProbes(survey, disputed));
     Map<String, Set<String>> failedLinks = findFailedLinks(answers.keySet());
     for (NodeInfo node : state.nodes().values()) {
       ImpairmentSurvey survey = answers.get(node);
       if (survey != null) {
-        updateNode(transaction, node, findSymptom(node, failedLinks), survey);
+        updateNode(
+            transaction, node, findSymptom(transaction.getState(), node, failedLinks), survey);
       }
     }
     updateSuspectedAddresses(state, disputed, surveys);
@@ -105,13 +115,15 @@ public final class ImpairmentDetector {
 
   /**
    * Returns the controller that should replace the Raft leader after this round, or null. The
-   * leader alone exchanges catalogs with other clusters, so it needs all of its links.
+   * leader alone exchanges catalogs with other clusters, so it needs all of its links. Every lease
+   * and election waits for it, so it must not be throttled.
    */
   public @Nullable String selectRaftSuccessor(
       ClusterState state, String leader, Set<String> members) {
     NodeInfo self = state.nodes().get(leader);
     if (self == null
-        || self.getImpairment() != Impairment.FAILED_LINK
+        || (self.getImpairment() != Impairment.FAILED_LINK
+            && self.getImpairment() != Impairment.THROTTLED)
         || getHistory(self).healthyRounds > 0
         || round < nextTransferRound) {
       return null;
@@ -172,6 +184,20 @@ public final class ImpairmentDetector {
         });
   }
 
+  private void recordLoads(
+      Transaction transaction, Map<NodeInfo, ImpairmentSurvey> answers, Set<Long> liveSessions) {
+    Map<NodeInfo, NodeLoad> loads = new HashMap<>();
+    answers.forEach(
+        (node, survey) -> {
+          if (node.getHoldsData()) {
+            loads.put(node, survey.getLoad());
+          }
+        });
+    NodeLoads nodeLoads = transaction.getSamples().getNodeLoads();
+    nodeLoads.recordRound(transaction.getState().nodes(), loads);
+    slowNodes.recordRound(loads, nodeLoads, liveSessions);
+  }
+
   /** Returns, for the address of each of {@code nodes}, the other ends of its failed links. */
   private Map<String, Set<String>> findFailedLinks(Set<NodeInfo> nodes) {
     Map<String, Set<String>> links = new HashMap<>();
@@ -195,7 +221,8 @@ public final class ImpairmentDetector {
    * Both ends of a failed link give up their primaries, because each coordinates writes for the
    * other's. The peers of an isolated node keep theirs, or few nodes would be left to take them.
    */
-  private Impairment findSymptom(NodeInfo node, Map<String, Set<String>> failedLinks) {
+  private Impairment findSymptom(
+      ClusterState state, NodeInfo node, Map<String, Set<String>> failedLinks) {
     String address = node.getTransportAddress();
     if (isIsolated(address, failedLinks)) {
       return Impairment.ISOLATED;
@@ -203,9 +230,18 @@ public final class ImpairmentDetector {
     if (Integer.bitCount(getHistory(node).slowRoundBits) >= MIN_SLOW_ROUNDS) {
       return Impairment.SLOW_LOG;
     }
-    return failedLinks.getOrDefault(address, Set.of()).stream()
-            .anyMatch(peer -> !isIsolated(peer, failedLinks))
-        ? Impairment.FAILED_LINK
+    if (failedLinks.getOrDefault(address, Set.of()).stream()
+        .anyMatch(peer -> !isIsolated(peer, failedLinks))) {
+      return Impairment.FAILED_LINK;
+    }
+    Impairment slowness = slowNodes.findSymptom(node);
+    // A throttled node stops all bulks, whereas the other symptoms only lengthen their tail.
+    boolean isAdmitted =
+        slowness == Impairment.THROTTLED
+            || (slowness != Impairment.NONE
+                && (node.getImpairment() != Impairment.NONE || Impairments.admitsSlowNode(state)));
+    return isAdmitted && Capability.SLOW_NODES.isActive(state.cluster())
+        ? slowness
         : Impairment.NONE;
   }
 
@@ -223,16 +259,20 @@ public final class ImpairmentDetector {
     History history = getHistory(node);
     boolean isSlow = survey.getLogWaitMillis() >= SLOW_LOG_WAIT_MILLIS;
     history.healthyRounds = symptom == Impairment.NONE && !isSlow ? history.healthyRounds + 1 : 0;
-    if (symptom != node.getImpairment()
-        && (symptom != Impairment.NONE || history.healthyRounds >= RECOVERY_ROUNDS)) {
+    boolean hasRecovered =
+        history.healthyRounds >= RECOVERY_ROUNDS
+            && (!SlowNodeDetector.isSlow(node.getImpairment()) || slowNodes.hasRecovered(node));
+    if (symptom != node.getImpairment() && (symptom != Impairment.NONE || hasRecovered)) {
       transaction.putNode(node.toBuilder().setImpairment(symptom).build());
     }
     boolean lacksProgress =
         symptom == Impairment.ISOLATED
+            || symptom == Impairment.THROTTLED
             || (symptom == Impairment.SLOW_LOG
                 && survey.getLogWaitMillis() >= HUNG_LOG_WAIT_MILLIS);
     history.roundsWithoutProgress = lacksProgress ? history.roundsWithoutProgress + 1 : 0;
-    if (history.roundsWithoutProgress > HANDOVER_ROUNDS) {
+    if (history.roundsWithoutProgress
+        > (symptom == Impairment.THROTTLED ? THROTTLED_HANDOVER_ROUNDS : HANDOVER_ROUNDS)) {
       history.roundsWithoutProgress = 0;
       replacePrimaries(transaction, node.getName());
     }

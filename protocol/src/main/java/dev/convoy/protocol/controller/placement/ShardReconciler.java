@@ -62,7 +62,8 @@ public final class ShardReconciler {
         updateLearner(transaction, shard, voterCount);
       }
     }
-    if (!topology.isUsable(shard.getPrimary()) && shard.getPreferredPrimary().isEmpty()) {
+    if (!topology.keepsPrimary(shard.getPrimary(), index)
+        && shard.getPreferredPrimary().isEmpty()) {
       List<String> successors = shard.getVotersList().stream().filter(topology::isUsable).toList();
       if (!successors.isEmpty()) {
         shard.setPreferredPrimary(Allocator.selectSuccessor(transaction, shard, successors));
@@ -98,7 +99,7 @@ public final class ShardReconciler {
     IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
     return shard.getVotersCount() == topology.getDesiredVoterCount(index)
         && shard.getLearnersCount() == 0
-        && topology.isUsable(shard.getPrimary())
+        && topology.keepsPrimary(shard.getPrimary(), index)
         && shard.getPreferredPrimary().isEmpty()
         && findMisplacedVoter(topology, shard.getVotersList(), shard.getVotersCount()).isEmpty()
         && shard.getSearchReplicasCount() == IndexSettings.getSearchReplicaCount(index)

@@ -26,6 +26,7 @@ public final class ShardSamples {
   private final Map<Long, Long> operationsByIndex = new TreeMap<>();
   private final Map<Long, Long> searchesByIndex = new TreeMap<>();
   private final PlacementGroups.PeakRates peaks = new PlacementGroups.PeakRates();
+  private final NodeLoads nodeLoads = new NodeLoads();
   private @Nullable Long windowStartMillis;
   private StreamRates rates = new StreamRates(null, ClusterState.EMPTY, Map.of(), Map.of(), 1);
   private @Nullable PlacementGroups groups;
@@ -84,6 +85,10 @@ public final class ShardSamples {
 
   public boolean hasStaleShard() {
     return !staleShards.isEmpty();
+  }
+
+  public NodeLoads getNodeLoads() {
+    return nodeLoads;
   }
 
   public StreamRates getRates() {

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller.placement;
 
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -111,6 +112,21 @@ public final class Topology {
   /** Returns whether the node can take a copy or a primary that has to move. */
   boolean isUsable(String name) {
     return isAvailable(name) || getHealth(name) == Health.LOW_DISK;
+  }
+
+  /**
+   * Returns whether {@code name} may stay a primary of {@code index}. A rolled-over generation
+   * takes few writes, so a node that is only somewhat slow keeps its hundreds of them.
+   */
+  boolean keepsPrimary(String name, IndexInfo index) {
+    NodeInfo node = dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance());
+    return isUsable(name)
+        || (RunningTime.isRolledOver(index)
+            && (node.getImpairment() == NodeInfo.Impairment.CPU_STEAL
+                || node.getImpairment() == NodeInfo.Impairment.SLOW_COMMITS)
+            && node.getAlive()
+            && !node.getDraining()
+            && node.getDiskLevel() != NodeInfo.DiskLevel.FULL);
   }
 
   /** Returns whether the node's copies must move: it is draining, lost or removed. */

@@ -126,7 +126,7 @@ public final class FailoverEndpoints {
   }
 
   private RestResponse checkWritable() {
-    ObjectNode body = status.describeWritability();
+    ObjectNode body = status.describeNodeWritability();
     return RestResponse.ofJson(body.path("writable").asBoolean() ? 200 : 503, body);
   }
 

@@ -31,20 +31,23 @@ public final class ImpairmentSampler {
 
   private final Transport transport;
   private final Supplier<Duration> logWait;
+  private final LoadSampler load;
   private final Set<String> disconnectedAddresses = new HashSet<>();
   private final Map<String, Long> probeTimesNanos = new HashMap<>();
 
   /** The last node of another cluster that asked for a probe. One stands for all of them. */
   private @Nullable String returnAddress;
 
-  private ImpairmentSampler(Transport transport, Supplier<Duration> logWait) {
+  private ImpairmentSampler(Transport transport, Supplier<Duration> logWait, LoadSampler load) {
     this.transport = transport;
     this.logWait = logWait;
+    this.load = load;
   }
 
   /** {@code logWait} returns how long the log's current write has waited, and must not block. */
-  public static void registerHandlers(Transport transport, Supplier<Duration> logWait) {
-    var sampler = new ImpairmentSampler(transport, logWait);
+  public static void registerHandlers(
+      Transport transport, Supplier<Duration> logWait, LoadSampler load) {
+    var sampler = new ImpairmentSampler(transport, logWait, load);
     transport.addDisconnectListener(sampler::recordDisconnect);
     transport.registerRequestHandler(
         Action.LINK_PROBE,
@@ -89,6 +92,7 @@ public final class ImpairmentSampler {
     ImpairmentSurvey.Builder survey =
         ImpairmentSurvey.newBuilder()
             .setLogWaitMillis(logWait.get().toMillis())
+            .setLoad(load.takeLoad())
             .addAllSuggestedAddresses(disconnectedAddresses);
     if (returnAddress != null) {
       survey.addSuggestedAddresses(returnAddress);

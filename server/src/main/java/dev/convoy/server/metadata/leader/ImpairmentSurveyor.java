@@ -1,5 +1,6 @@
 package dev.convoy.server.metadata.leader;
 
+import com.google.protobuf.TextFormat;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ImpairmentSurvey;
@@ -84,12 +85,13 @@ final class ImpairmentSurveyor {
       if (node.getImpairment()
           != previousNodes.getOrDefault(node.getName(), node).getImpairment()) {
         LOGGER.warn(
-            "the impairment of node [{}] is now {}; unreachable addresses: {}",
+            "the impairment of node [{}] is now {}; its survey: {}",
             node.getName(),
             node.getImpairment(),
-            surveys
-                .getOrDefault(node.getName(), ImpairmentSurvey.getDefaultInstance())
-                .getUnreachableAddressesList());
+            TextFormat.printer()
+                .emittingSingleLine(true)
+                .printToString(
+                    surveys.getOrDefault(node.getName(), ImpairmentSurvey.getDefaultInstance())));
       }
     }
     String successor =
@@ -100,7 +102,7 @@ final class ImpairmentSurveyor {
   }
 
   private void transferLeadership(String successor) {
-    LOGGER.warn("passing the Raft leadership to [{}]: a link of this node has failed", successor);
+    LOGGER.warn("passing the Raft leadership to [{}]: this node is impaired", successor);
     try {
       raft.transferLeadership(successor);
     } catch (IOException failure) {

@@ -1,0 +1,128 @@
+package dev.convoy.protocol.controller.placement;
+
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.NodeLoad;
+import dev.convoy.model.proto.WriteStatistics;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.DoubleStream;
+
+/** What each data node can take and how loaded it is, by its latest survey. Not thread-safe. */
+public final class NodeLoads {
+  /** A primary runs interpreted code at first, and is slow for that reason alone. */
+  static final int WARM_UP_ROUNDS = 8;
+
+  private static final int MIN_WRITE_COUNT = 3;
+
+  /** From this utilization of its cores, a process is slow because of its own work. */
+  private static final double BUSY_UTILIZATION = 0.6;
+
+  private static final long BACKLOG_LATENCY_MICROS = 50_000;
+  private static final long BACKLOG_QUEUE_DELAY_MICROS = 20_000;
+  private static final int MIN_BACKLOG_ROUNDS = 3;
+
+  /** Smaller differences of capacity are within the noise of its measurement. */
+  private static final double MIN_WEAK_RATIO = 0.75;
+
+  /** One shard is a serial log, so further cores do not raise what its primary takes. */
+  private static final int MAX_USEFUL_CORES = 2;
+
+  private final Map<String, History> histories = new HashMap<>();
+  private double medianSpeed;
+
+  private static final class History {
+    final long sessionId;
+    NodeLoad load = NodeLoad.getDefaultInstance();
+    int writeRounds;
+    int backlogRounds;
+
+    History(long sessionId) {
+      this.sessionId = sessionId;
+    }
+  }
+
+  /** A node that is absent from {@code loads} keeps its measurements while it is registered. */
+  public void recordRound(Map<String, NodeInfo> nodes, Map<NodeInfo, NodeLoad> loads) {
+    histories
+        .entrySet()
+        .removeIf(
+            entry ->
+                nodes.getOrDefault(entry.getKey(), NodeInfo.getDefaultInstance()).getSessionId()
+                    != entry.getValue().sessionId);
+    loads.forEach(
+        (node, load) -> {
+          History history =
+              histories.computeIfAbsent(node.getName(), _ -> new History(node.getSessionId()));
+          history.load = load;
+          history.writeRounds =
+              Math.min(WARM_UP_ROUNDS + 1, history.writeRounds + (hasWrites(load) ? 1 : 0));
+          history.backlogRounds = showsBacklog(load) ? history.backlogRounds + 1 : 0;
+        });
+    medianSpeed =
+        findMedian(
+            histories.values().stream()
+                .mapToDouble(history -> history.load.getProcessorSpeed())
+                .filter(speed -> speed > 0));
+  }
+
+  boolean isWarm(String node) {
+    History history = histories.get(node);
+    return history != null && history.writeRounds > WARM_UP_ROUNDS;
+  }
+
+  /** Returns whether the writes to the primaries of {@code node} have been waiting for its CPU. */
+  boolean hasBacklog(String node) {
+    History history = histories.get(node);
+    return history != null && isWarm(node) && history.backlogRounds >= MIN_BACKLOG_ROUNDS;
+  }
+
+  /** Returns the items per second that were sent to the primaries of {@code node}. */
+  double getOfferedRate(String node) {
+    History history = histories.get(node);
+    return history == null ? 0 : getOfferedRate(history.load);
+  }
+
+  /**
+   * Returns the part of the target rate that {@code node} takes as a primary. It is below 1 for a
+   * node with a single core or a clearly slower processor than most, and 1 for an unknown node.
+   */
+  double getRelativeCapacity(String node) {
+    History history = histories.get(node);
+    if (history == null || history.load.getCoreCount() == 0) {
+      return 1;
+    }
+    double speed =
+        history.load.getProcessorSpeed() == 0 ? 1 : history.load.getProcessorSpeed() / medianSpeed;
+    double capacity = speed * history.load.getCoreCount() / MAX_USEFUL_CORES;
+    return capacity < MIN_WEAK_RATIO ? capacity : 1;
+  }
+
+  static boolean hasWrites(NodeLoad load) {
+    return load.getWrites().getAnsweredCount() >= MIN_WRITE_COUNT;
+  }
+
+  static boolean isBusy(NodeLoad load) {
+    return load.getCpuMillis() > 0
+        && (double) load.getCpuMillis()
+            >= BUSY_UTILIZATION * (double) (load.getCoreCount() * load.getIntervalMillis());
+  }
+
+  static double getOfferedRate(NodeLoad load) {
+    return 1e3
+        * (double) load.getWrites().getOfferedItemCount()
+        / (double) Math.max(1, load.getIntervalMillis());
+  }
+
+  /** Returns the lower median, or 0 without values. */
+  static double findMedian(DoubleStream values) {
+    double[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  private static boolean showsBacklog(NodeLoad load) {
+    WriteStatistics writes = load.getWrites();
+    return hasWrites(load)
+        && writes.getLatencyMicros() >= BACKLOG_LATENCY_MICROS
+        && (isBusy(load) || writes.getQueueDelayMicros() >= BACKLOG_QUEUE_DELAY_MICROS);
+  }
+}

@@ -1,0 +1,229 @@
+package dev.convoy.protocol.controller.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ImpairmentSurvey;
+import dev.convoy.model.proto.ImpairmentSurveyRequest;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.NodeInfo.Impairment;
+import dev.convoy.model.proto.NodeLoad;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.ControllerFixture;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SlowNodeDetectorTest {
+  private static final int STREAM_COUNT = 24;
+  private static final BiConsumer<String, NodeLoad.Builder> NO_FAULT = (_, _) -> {};
+
+  private final ImpairmentDetector detector = new ImpairmentDetector();
+  private final ControllerFixture home = createCluster();
+  private final String slowNode = listWriteShards().getFirst().getPrimary();
+  private boolean primariesHandOver = true;
+
+  @Test
+  void throttledNodeLosesItsPrimariesWithoutItsCooperation() {
+    primariesHandOver = false;
+    runRounds(4, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 950 : 0));
+
+    assertThat(listImpairments()).isEqualTo(Map.of(slowNode, Impairment.THROTTLED));
+    assertThat(listWritePrimaries()).doesNotContain(slowNode);
+    assertThat(home.getState().nodes().keySet())
+        .filteredOn(node -> Impairments.shouldDivertClients(home.getState(), node))
+        .containsExactly(slowNode);
+  }
+
+  @Test
+  void throttledRaftLeaderTransfersItsRole() {
+    runRounds(3, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 950 : 0));
+
+    assertThat(
+            detector.selectRaftSuccessor(
+                home.getState(), slowNode, home.getState().nodes().keySet()))
+        .isNotNull()
+        .isNotEqualTo(slowNode);
+  }
+
+  @Test
+  void singlePauseImpairsNoNode() {
+    runRounds(1, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 10_000 : 0));
+    for (int round = 0; round < 10; round++) {
+      runRounds(1, NO_FAULT);
+      assertThat(listImpairments()).isEmpty();
+    }
+  }
+
+  @Test
+  void nodeWithStealKeepsOnlyRolledOverPrimariesAndGetsNoNewShard() {
+    rollOverStreams();
+    runRounds(5, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 300 : 20));
+
+    assertThat(listImpairments()).isEqualTo(Map.of(slowNode, Impairment.CPU_STEAL));
+    assertThat(listWritePrimaries()).doesNotContain(slowNode);
+    assertThat(home.getState().shards().values())
+        .map(ShardPlacement::getPrimary)
+        .contains(slowNode);
+
+    rollOverStreams();
+    assertThat(listWriteShards()).flatMap(ShardPlacement::getVotersList).doesNotContain(slowNode);
+  }
+
+  @Test
+  void stealOfIdleNodeIsSummedOverSeveralRounds() {
+    BiConsumer<String, NodeLoad.Builder> fault =
+        (node, load) -> load.setRunnableMillis(50).setStolenMillis(node.equals(slowNode) ? 20 : 0);
+    runRounds(15, fault);
+    assertThat(listImpairments()).isEmpty();
+    runRounds(5, fault);
+    assertThat(listImpairments()).isEqualTo(Map.of(slowNode, Impairment.CPU_STEAL));
+  }
+
+  @Test
+  void slowCommitsCountAfterTheWarmUp() {
+    runRounds(NodeLoads.WARM_UP_ROUNDS, this::delayCommits);
+    assertThat(listImpairments()).isEmpty();
+    runRounds(5, this::delayCommits);
+    assertThat(listImpairments()).isEqualTo(Map.of(slowNode, Impairment.SLOW_COMMITS));
+    assertThat(listWritePrimaries()).doesNotContain(slowNode);
+  }
+
+  @Test
+  void relapsesBecomeRare() {
+    int impairmentCount = 0;
+    for (int round = 0; round < 3_600; round++) {
+      boolean wasImpaired = !listImpairments().isEmpty();
+      runRounds(1, wasImpaired ? NO_FAULT : this::delayCommits);
+      impairmentCount += !wasImpaired && !listImpairments().isEmpty() ? 1 : 0;
+    }
+    assertThat(impairmentCount).isEqualTo(5);
+  }
+
+  @Test
+  void impairmentLastsWhileStealIsNearItsThreshold() {
+    runRounds(5, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 200 : 0));
+    runRounds(200, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 120 : 0));
+    assertThat(listImpairments()).containsOnlyKeys(slowNode);
+    runRounds(SlowNodeDetector.RECOVERY_ROUNDS + 6, NO_FAULT);
+    assertThat(listImpairments()).isEmpty();
+  }
+
+  @Test
+  void primaryThatIsSlowDueToItsLoadIsNotImpaired() {
+    runRounds(
+        30,
+        (node, load) -> {
+          if (node.equals(slowNode)) {
+            load.getWritesBuilder().setLatencyMicros(500_000).setOfferedItemCount(60_000);
+          }
+        });
+    runRounds(
+        30,
+        (node, load) -> {
+          if (node.equals(slowNode)) {
+            delayCommits(node, load.setCpuMillis(1_900).setStalledMillis(400));
+          }
+        });
+    assertThat(listImpairments()).isEmpty();
+  }
+
+  @Test
+  void generalOverloadMovesNothing() {
+    var random = new SplittableRandom(1);
+    List<ShardPlacement> shards = listWriteShards();
+    runRounds(
+        1_000,
+        (_, load) ->
+            load.setStalledMillis(random.nextLong(500, 900))
+                .setStolenMillis(random.nextLong(150, 300))
+                .getWritesBuilder()
+                .setLatencyMicros(random.nextLong(300_000, 2_000_000)));
+    assertThat(listWriteShards()).isEqualTo(shards);
+  }
+
+  @Test
+  void atMostOneThirdOfTheNodesIsImpairedForSteal() {
+    Set<String> nodes = Set.of("home-0", "home-1", "home-2", "home-3");
+    runRounds(10, (node, load) -> load.setStolenMillis(nodes.contains(node) ? 300 : 0));
+    assertThat(listImpairments()).hasSize(3);
+  }
+
+  @Test
+  void noNodeIsImpairedDuringAnUpgrade() {
+    home.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster -> cluster.setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber())));
+    runRounds(10, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 950 : 0));
+    assertThat(listImpairments()).isEmpty();
+  }
+
+  private void delayCommits(String node, NodeLoad.Builder load) {
+    if (node.equals(slowNode)) {
+      load.getWritesBuilder().setLatencyMicros(80_000);
+    }
+  }
+
+  private static ControllerFixture createCluster() {
+    var cluster = new ControllerFixture("home", 9);
+    cluster.putStreamTemplate("{}");
+    cluster.createStreams(STREAM_COUNT);
+    cluster.runUntilStable();
+    return cluster;
+  }
+
+  private void rollOverStreams() {
+    IntStream.range(0, STREAM_COUNT).forEach(rank -> home.rollOver("events-" + rank));
+  }
+
+  private void runRounds(int roundCount, BiConsumer<String, NodeLoad.Builder> addFault) {
+    for (int round = 0; round < roundCount; round++) {
+      ImpairmentSurveyRequest request = detector.createRequest(home.getState());
+      Map<String, ImpairmentSurvey> surveys = new HashMap<>();
+      for (String node : home.getState().nodes().keySet()) {
+        ImpairmentSurvey.Builder survey = ImpairmentSurvey.newBuilder();
+        NodeLoad.Builder load = survey.getLoadBuilder();
+        load.setIntervalMillis(1_000).setCoreCount(2).setCpuMillis(700).setRunnableMillis(1_000);
+        load.getWritesBuilder()
+            .setAnsweredCount(300)
+            .setLatencyMicros(5_000)
+            .setOfferedItemCount(25_000);
+        addFault.accept(node, load);
+        surveys.put(node, survey.build());
+      }
+      home.update(transaction -> detector.finishRound(transaction, request, surveys));
+      home.advance(Duration.ofSeconds(1));
+      if (primariesHandOver) {
+        home.stepPrimaries();
+      }
+    }
+  }
+
+  private List<ShardPlacement> listWriteShards() {
+    return home.getState().shards().values().stream()
+        .filter(
+            shard ->
+                !RunningTime.isRolledOver(
+                    home.getState().indices().get(shard.getKey().getIndexUuid())))
+        .toList();
+  }
+
+  private Set<String> listWritePrimaries() {
+    return listWriteShards().stream().map(ShardPlacement::getPrimary).collect(Collectors.toSet());
+  }
+
+  private Map<String, Impairment> listImpairments() {
+    return home.getState().nodes().values().stream()
+        .filter(node -> node.getImpairment() != Impairment.NONE)
+        .collect(Collectors.toMap(NodeInfo::getName, NodeInfo::getImpairment));
+  }
+}
