@@ -53,6 +53,8 @@ The [manual](../README.md#manual) describes today's.
 | [metadata-size](metadata-size.md) | Large catalogs and shared mappings |
 | [controller-membership](controller-membership.md) | Controllers that move, grow and restart |
 | [placement-groups](placement-groups.md) | Bounding the primaries that a bulk contacts |
+| [slow-nodes](slow-nodes.md) | Moving roles away from slow nodes |
+| [bursts](bursts.md) | Relieving an overloaded placement group within seconds |
 | [placement](placement.md) | Placing shards without scanning them |
 | [running-time](running-time.md) | Ages that no wall clock can change |
 

@@ -233,7 +233,7 @@ public final class ControllerFixture {
     controller.tick(nowMillis);
   }
 
-  void advanceWithoutTick(Duration duration) {
+  public void advanceWithoutTick(Duration duration) {
     nowMillis += duration.toMillis();
     long endNanos = nowNanos + duration.toNanos();
     controller.advanceTime(nowNanos);

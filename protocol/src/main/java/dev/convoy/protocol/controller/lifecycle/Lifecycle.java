@@ -34,6 +34,9 @@ public final class Lifecycle {
   /** Bounds the generations that a stream gets because of its placement group. */
   private static final long MIN_REGROUP_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
+  /** As many generations in that interval end the relief of bursts. A retry window holds nine. */
+  private static final int MAX_BURST_GENERATIONS = 5;
+
   private final Map<String, Long> nextRegroupMillis = new HashMap<>();
   private final Interval streamInterval = new Interval(STREAM_INTERVAL_MILLIS);
 
@@ -46,6 +49,9 @@ public final class Lifecycle {
     if ((resumeStream.isEmpty() && !streamInterval.isDue(transaction.getRunningMillis()))
         || transaction.isCatalogBlocked()) {
       return;
+    }
+    if (resumeStream.isEmpty()) {
+      transaction.runAtomically(nowMillis, _ -> transaction.getSamples().planForBurst(transaction));
     }
     var policies = new LifecyclePolicies(transaction.getState());
     Collection<StreamInfo> streams =
@@ -87,7 +93,7 @@ public final class Lifecycle {
             transaction.getRunningMillis() - RunningTime.getCreatedMillis(writeIndex), samples)) {
       Streams.appendWriteIndex(transaction, stream);
       rolloverCount++;
-    } else if (needsRegrouping(transaction, writeIndex)) {
+    } else if (needsRegrouping(transaction, writeIndex) || relievesBurst(transaction, stream)) {
       nextRegroupMillis.put(
           stream.getName(), transaction.getRunningMillis() + MIN_REGROUP_INTERVAL_MILLIS);
       Streams.appendWriteIndex(transaction, stream);
@@ -103,6 +109,18 @@ public final class Lifecycle {
         && !nextRegroupMillis.containsKey(writeIndex.getStream())
         && (transaction.getReplicaSets().isApartFromGroup(transaction, writeIndex)
             || samples.getGroups(transaction).isOverloaded(writeIndex));
+  }
+
+  private static boolean relievesBurst(Transaction transaction, StreamInfo stream) {
+    ShardSamples samples = transaction.getSamples();
+    int oldestPosition = stream.getIndexUuidsCount() - MAX_BURST_GENERATIONS;
+    return samples.getRates().isWritten(stream.getName())
+        && samples.getGroups(transaction).relievesBurst(transaction.getWriteIndex(stream))
+        && (oldestPosition < 0
+            || transaction.getRunningMillis()
+                    - RunningTime.getCreatedMillis(
+                        transaction.getIndex(stream.getIndexUuids(oldestPosition)))
+                >= MIN_REGROUP_INTERVAL_MILLIS);
   }
 
   /** Returns whether a write shard has lost its majority while a new shard would have one. */

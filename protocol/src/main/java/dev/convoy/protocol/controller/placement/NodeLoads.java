@@ -4,6 +4,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.model.proto.WriteStatistics;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
 
@@ -95,6 +96,20 @@ public final class NodeLoads {
         history.load.getProcessorSpeed() == 0 ? 1 : history.load.getProcessorSpeed() / medianSpeed;
     double capacity = speed * history.load.getCoreCount() / MAX_USEFUL_CORES;
     return capacity < MIN_WEAK_RATIO ? capacity : 1;
+  }
+
+  /** Returns whether one of {@code others} has clearly more or faster cores than {@code node}. */
+  boolean isOutperformed(String node, List<String> others) {
+    double power = getComputePower(node);
+    return power > 0
+        && others.stream().anyMatch(other -> power < MIN_WEAK_RATIO * getComputePower(other));
+  }
+
+  private double getComputePower(String node) {
+    History history = histories.get(node);
+    return history == null
+        ? 0
+        : (double) history.load.getCoreCount() * history.load.getProcessorSpeed();
   }
 
   static boolean hasWrites(NodeLoad load) {

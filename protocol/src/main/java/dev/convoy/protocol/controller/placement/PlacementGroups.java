@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller.placement;
 
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
@@ -55,8 +56,20 @@ public final class PlacementGroups {
 
   private final double meanStreamRate;
 
-  PlacementGroups(Transaction transaction, StreamRates rates, PeakRates peaks) {
+  /** The rate that one set of each group should take. */
+  private final double[] setCapacities = new double[GROUP_COUNT + 1];
+
+  private final Set<Integer> burstGroups;
+
+  /** {@code burstCapacities} has the set capacity of each group that needs relief at once. */
+  PlacementGroups(
+      Transaction transaction,
+      StreamRates rates,
+      PeakRates peaks,
+      Map<Integer, Double> burstCapacities) {
     this.transaction = transaction;
+    burstGroups = burstCapacities.keySet();
+    Arrays.fill(setCapacities, getTargetRate());
     List<IndexInfo> indices =
         Streams.listWriteIndices(transaction.getState()).stream()
             .sorted(Comparator.comparingDouble(rates::getAverageRate).reversed())
@@ -72,7 +85,11 @@ public final class PlacementGroups {
     for (IndexInfo index : indices) {
       currentRates[index.getPlacementGroup()] += rates.getWriteRate(index);
       plannedRates[getGroup(index.getStream())] += rates.getWriteRate(index);
+      if (rates.isWritten(index.getStream())) {
+        limitSetCapacity(index);
+      }
     }
+    burstCapacities.forEach((group, capacity) -> setCapacities[group] = capacity);
     indices.stream()
         .filter(IndexSettings::hasAutomaticShardCount)
         .sorted(Comparator.comparing(IndexInfo::getOrigin, CatalogMarks.ORIGIN_ORDER))
@@ -113,10 +130,40 @@ public final class PlacementGroups {
         && (group != currentGroup || getSetCount(group) > writeIndex.getShardCount());
   }
 
-  /** The count shrinks only below half of the target rate, and at most by half. */
+  /**
+   * Returns whether this is the plan for a burst, which applies at once, and changes the stream.
+   */
+  public boolean relievesBurst(IndexInfo writeIndex) {
+    int group = getGroup(writeIndex.getStream());
+    return !burstGroups.isEmpty()
+        && IndexSettings.hasAutomaticShardCount(writeIndex)
+        && (group != writeIndex.getPlacementGroup()
+            || getSetCount(group) > writeIndex.getShardCount());
+  }
+
+  /** Bulks divide evenly among the sets of a group, so its weakest primary decides. */
+  private void limitSetCapacity(IndexInfo index) {
+    NodeLoads nodeLoads = transaction.getSamples().getNodeLoads();
+    int group = index.getPlacementGroup();
+    for (ShardPlacement shard : transaction.listShards(index)) {
+      setCapacities[group] =
+          Math.min(
+              setCapacities[group],
+              getTargetRate() * nodeLoads.getRelativeCapacity(shard.getPrimary()));
+    }
+  }
+
+  /** The count shrinks only below half of the sets' capacity, and at most by half. */
   private int computeSetCount(int group, int currentCount, PeakRates peaks) {
+    double load = plannedRates[group] / setCapacities[group];
+    // A new set starts on a cold primary, so a burst adds none to a group that it merely fills.
+    if (!burstGroups.isEmpty()
+        && !burstGroups.contains(group)
+        && load <= BurstDetector.OVERLOAD_FACTOR * currentCount) {
+      return Math.max(1, currentCount);
+    }
     double requiredCount =
-        peaks.updatePeak(group, plannedRates[group], transaction.getRunningMillis())
+        peaks.updatePeak(group, load * getTargetRate(), transaction.getRunningMillis())
             / getTargetRate();
     int count =
         requiredCount == 0

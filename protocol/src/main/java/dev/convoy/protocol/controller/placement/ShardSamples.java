@@ -1,7 +1,9 @@
 package dev.convoy.protocol.controller.placement;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
@@ -27,13 +29,15 @@ public final class ShardSamples {
   private final Map<Long, Long> searchesByIndex = new TreeMap<>();
   private final PlacementGroups.PeakRates peaks = new PlacementGroups.PeakRates();
   private final NodeLoads nodeLoads = new NodeLoads();
+  private final BurstDetector bursts = new BurstDetector();
   private @Nullable Long windowStartMillis;
-  private StreamRates rates = new StreamRates(null, ClusterState.EMPTY, Map.of(), Map.of(), 1);
+  private StreamRates rates = new StreamRates(null, ClusterState.EMPTY, Map.of(), Map.of(), 0, 1);
   private @Nullable PlacementGroups groups;
   private @Nullable WriteLoad writeLoad;
 
   public void record(Transaction transaction, Collection<ShardSample> samples) {
     ClusterState state = transaction.getState();
+    long nowMillis = transaction.getRunningMillis();
     for (ShardSample sample : samples) {
       ShardId shardId = ShardId.fromKey(sample.getKey());
       ShardPlacement shard = state.shards().get(shardId);
@@ -46,13 +50,16 @@ public final class ShardSamples {
         operationsByIndex.merge(
             shardId.indexUuid(), sample.getEnd() - previous.getEnd(), Long::sum);
       }
+      IndexInfo index = transaction.getIndex(shardId.indexUuid());
+      if (!index.hasFollow() && !index.getStream().isEmpty() && !RunningTime.isRolledOver(index)) {
+        bursts.recordEnd(shardId, sample.getEnd(), nowMillis);
+      }
       if (sample.getStale()) {
         staleShards.add(shardId);
       } else {
         staleShards.remove(shardId);
       }
     }
-    long nowMillis = transaction.getRunningMillis();
     if (windowStartMillis == null || nowMillis < windowStartMillis) {
       startWindow(nowMillis);
     } else if (nowMillis - windowStartMillis >= RATE_WINDOW_MILLIS) {
@@ -62,10 +69,22 @@ public final class ShardSamples {
               state,
               operationsByIndex,
               searchesByIndex,
+              windowStartMillis,
               (nowMillis - windowStartMillis) / 1e3);
       groups = null;
       writeLoad = null;
       startWindow(nowMillis);
+    }
+  }
+
+  /** Replaces the plan at once, without waiting for the window's end, if a group is overloaded. */
+  public void planForBurst(Transaction transaction) {
+    BurstDetector.Burst burst = bursts.findBurst(transaction, nodeLoads);
+    if (burst != null) {
+      rates = new StreamRates(rates, burst.streamRates());
+      groups = new PlacementGroups(transaction, rates, peaks, burst.setCapacities());
+      writeLoad = null;
+      startWindow(transaction.getRunningMillis());
     }
   }
 
@@ -97,7 +116,7 @@ public final class ShardSamples {
 
   public PlacementGroups getGroups(Transaction transaction) {
     if (groups == null) {
-      groups = new PlacementGroups(transaction, rates, peaks);
+      groups = new PlacementGroups(transaction, rates, peaks, Map.of());
     }
     return groups;
   }

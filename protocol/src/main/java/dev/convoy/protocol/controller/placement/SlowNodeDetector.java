@@ -111,8 +111,10 @@ final class SlowNodeDetector {
 
   /** A stall that the hypervisor has caused counts as steal only. */
   private static double getStalledFraction(NodeLoad load) {
-    return (double) Math.max(0, load.getStalledMillis() - load.getStolenMillis())
-        / (double) Math.max(1, load.getIntervalMillis());
+    return Math.max(
+        0,
+        (double) load.getStalledMillis() / (double) Math.max(1, load.getIntervalMillis())
+            - (double) load.getStolenMillis() / (double) Math.max(1, load.getRunnableMillis()));
   }
 
   private History getHistory(NodeInfo node) {

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller.placement;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.state.Lists;
@@ -24,6 +25,7 @@ public final class StreamRates {
       ClusterState state,
       Map<Long, Long> operationCounts,
       Map<Long, Long> searchCounts,
+      long startMillis,
       double seconds) {
     writeRates = sumByName(state, operationCounts, seconds);
     searchRates = sumByName(state, searchCounts, seconds);
@@ -35,6 +37,8 @@ public final class StreamRates {
       if (index.hasFollow() && index.getExpectedWriteRate() > 0) {
         // Pausing and catching up distort what a follower measures.
         writeRates.remove(index.getStream());
+      } else if (!operationCounts.isEmpty() && RunningTime.getCreatedMillis(index) < startMillis) {
+        writeRates.putIfAbsent(index.getStream(), 0.0);
       }
       double rate = getWriteRate(index);
       double average =
@@ -43,13 +47,23 @@ public final class StreamRates {
     }
   }
 
+  /** Replaces rates of {@code previous}, and their averages, which a burst has made obsolete. */
+  StreamRates(StreamRates previous, Map<String, Double> recentRates) {
+    measuredSeconds = previous.measuredSeconds;
+    searchRates = previous.searchRates;
+    writeRates = new HashMap<>(previous.writeRates);
+    writeRates.putAll(recentRates);
+    averageRates.putAll(previous.averageRates);
+    averageRates.putAll(recentRates);
+  }
+
   /**
-   * Returns the rate of the stream of {@code index}. Without a measured one, that is the rate which
-   * the index recorded.
+   * Returns the rate of the stream of {@code index}. If it is new, or no stream was written, that
+   * is the rate which the index recorded.
    */
   public double getWriteRate(IndexInfo index) {
-    double measured = writeRates.getOrDefault(ClusterState.getAccessName(index), 0.0);
-    return measured == 0 ? index.getExpectedWriteRate() : measured;
+    return writeRates.getOrDefault(
+        ClusterState.getAccessName(index), (double) index.getExpectedWriteRate());
   }
 
   /** Like {@link #getWriteRate}, averaged over the last hours. */
@@ -63,7 +77,7 @@ public final class StreamRates {
   }
 
   public boolean isWritten(String stream) {
-    return writeRates.containsKey(stream);
+    return writeRates.getOrDefault(stream, 0.0) > 0;
   }
 
   /** Counts a search once for each node that it reads. */

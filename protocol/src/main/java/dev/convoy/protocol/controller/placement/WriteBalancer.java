@@ -176,15 +176,17 @@ final class WriteBalancer {
   }
 
   /**
-   * Spreads the primaries of an index over the zones where the load allows, so that coordinators
-   * find one in their own.
+   * Spreads the primaries of an index over the zones where load and speed allow, so that
+   * coordinators find one in their own.
    */
   private String selectPrimary(List<String> voters) {
+    NodeLoads nodeLoads = transaction.getSamples().getNodeLoads();
     return Collections.min(
         voters,
         Comparator.comparing(topology::getHealth)
             .thenComparing(topology::isBusyController)
             .thenComparingLong(node -> Math.round(getPrimaryLoad(node) / load.getMeanSetLoad()))
+            .thenComparing(node -> joinsReplicaSets() && nodeLoads.isOutperformed(node, voters))
             .thenComparingInt(node -> topology.countInZoneOf(node, siblingPrimaries))
             .thenComparingDouble(this::getPrimaryLoad)
             .thenComparingInt(transaction.getCounts()::getPrimaryCount));

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 
 class SlowNodeDetectorTest {
   private static final int STREAM_COUNT = 24;
-  private static final BiConsumer<String, NodeLoad.Builder> NO_FAULT = (_, _) -> {};
 
   private final ImpairmentDetector detector = new ImpairmentDetector();
   private final ControllerFixture home = createCluster();
@@ -58,7 +57,7 @@ class SlowNodeDetectorTest {
   void singlePauseImpairsNoNode() {
     runRounds(1, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 10_000 : 0));
     for (int round = 0; round < 10; round++) {
-      runRounds(1, NO_FAULT);
+      runRounds(1, this::addNoFault);
       assertThat(listImpairments()).isEmpty();
     }
   }
@@ -102,7 +101,7 @@ class SlowNodeDetectorTest {
     int impairmentCount = 0;
     for (int round = 0; round < 3_600; round++) {
       boolean wasImpaired = !listImpairments().isEmpty();
-      runRounds(1, wasImpaired ? NO_FAULT : this::delayCommits);
+      runRounds(1, wasImpaired ? this::addNoFault : this::delayCommits);
       impairmentCount += !wasImpaired && !listImpairments().isEmpty() ? 1 : 0;
     }
     assertThat(impairmentCount).isEqualTo(5);
@@ -113,7 +112,7 @@ class SlowNodeDetectorTest {
     runRounds(5, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 200 : 0));
     runRounds(200, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 120 : 0));
     assertThat(listImpairments()).containsOnlyKeys(slowNode);
-    runRounds(SlowNodeDetector.RECOVERY_ROUNDS + 6, NO_FAULT);
+    runRounds(SlowNodeDetector.RECOVERY_ROUNDS + 6, this::addNoFault);
     assertThat(listImpairments()).isEmpty();
   }
 
@@ -166,6 +165,8 @@ class SlowNodeDetectorTest {
     runRounds(10, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 950 : 0));
     assertThat(listImpairments()).isEmpty();
   }
+
+  private void addNoFault(String node, NodeLoad.Builder load) {}
 
   private void delayCommits(String node, NodeLoad.Builder load) {
     if (node.equals(slowNode)) {

@@ -1,0 +1,22 @@
+# Relieving a burst
+
+## Problem
+
+On 200 machines of two cores, 400 new streams reached 300,000 events/s in 10 s. A new stream has no rate, so hot ones collided, and the groups took 8,800 to 45,400 events/s.
+One primary had no idle CPU, the p99 acknowledgement stayed at 0.15-0.9 s, and nothing corrected that, while 164 nodes were idle. There were four causes:
+
+| Cause | Change |
+|---|---|
+| A rollover needed 60,000 events/s per set, over a window of 30 s | 1.25 times the sets' capacity over 3 s, if other nodes are idle |
+| The rule counted accepted events, so a primary that saturates earlier never met it | A backlog of 3 s sets the capacity to 60% of the accepted rate. The demand includes refused events |
+| Streams changed groups by their average of six hours, and an idle stream counted with the rate at its last rollover | A burst replaces the averages, and a stream that was idle for a window counts as idle |
+| After one early rollover the next was ten minutes away | Up to five generations in ten minutes, 8 s apart for a group. A ramp is often still rising at the first |
+
+## Choices
+
+- **Streams move before a group splits.** A move rolls one stream over to a warm primary. A split rolls the whole group over to a JVM that has compiled nothing, and doubles its shards.
+- **Each shard has its own rate interval.** Samples arrive once a second, and late from a loaded node, so a common window of 3 s would be wrong by a third.
+- **Relief needs idle nodes.** Where all nodes have the same rate, a rollover only adds work.
+- **Speed is the CPU time of a native computation,** compressing 32 KiB, relative to the median node. A Java loop would measure the JIT compiler, and CPU time per event exists only for nodes that have a role.
+
+An earlier prototype doubled a group's sets after a backlog in 8 samples of a 30 s window. It took 20 s, and then accepted 51,000 of 70,000 events/s, because the slow node kept one set.

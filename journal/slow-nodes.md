@@ -1,0 +1,33 @@
+# Moving roles away from slow nodes
+
+## Problem
+
+Every bulk waits for all 12 write primaries, so the slowest sets the pace. On 200 machines of two cores, the host took 0.47 cores from one primary and at
+most 0.04 from the others. Ten of 203 machines lost 19-60% of their runnable time, and coordinated about 5% of the bulks. The p99 acknowledgement
+was 154-165 ms, while 164 nodes were idle. A [throttled node](bugs/slow-1-throttled-node-delays-all-bulks.md) cut the throughput by 95%.
+
+## Signals
+
+No one measurement sees all causes, so a node reports three in the survey that already ran each second.
+
+| Signal | Sees | Misses |
+|---|---|---|
+| The delay of a 20 ms timer, without collection pauses | Stopped processes, CPU quotas | Steal in slices of a few milliseconds |
+| Steal time in `/proc/stat`, as a part of the runnable time | A crowded host, also on an idle node, before it gets a role | Everything inside the machine |
+| The geometric mean of a primary's write latency | Any cause, such as a slow network or a competing process | A node without primaries, so also the end of the fault |
+
+Heartbeat gaps at the controller were rejected, because a gap can be the controller's or the link's. The run queue delay of the write path was rejected,
+because the node's own threads cause most of it on two cores. An arithmetic mean of latencies was rejected, because one write that waits for an election decides it.
+
+## Why roles do not oscillate
+
+- Load follows a primary to its successor. A node that uses 60% of its cores, or gets 1.5 times the median primary's events, is therefore never slow, but [overloaded](bursts.md).
+- Each threshold is relative to the median node of the same round, so general overload moves nothing.
+- A primary's first 8 rounds do not count, because its code is not compiled yet.
+- An impairment ends only below half of its threshold, after 30 rounds. Each relapse multiplies that by four, up to an hour. A node that is slow whenever it has primaries is impaired five times in the first hour, and then once an hour.
+
+## Choices
+
+- A throttled node gets one round to hand over, and then the controller starts elections. A handover has three steps that each wait for the node to run.
+- A node with steal or slow commits keeps the primaries of rolled-over generations. After a week it has about 350, which take almost no writes.
+- Only a throttled node makes health yellow. With 5% of the machines slow, a large cluster would otherwise never be green, and a rolling restart waits for that.

@@ -1,0 +1,208 @@
+package dev.convoy.protocol.controller.placement;
+
+import static dev.convoy.protocol.controller.FleetFixture.STREAM_COUNT;
+import static dev.convoy.protocol.controller.FleetFixture.listWriteShards;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.NodeLoad;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardSample;
+import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.controller.FleetFixture;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the controller second by second against primaries that accept no more than a set rate. */
+class BurstDetectorTest {
+  private static final double TOTAL_RATE = 300_000;
+  private static final double MAX_PRIMARY_RATE = 50_000;
+  private static final double MAX_RELIEVED_RATE = 37_500;
+
+  private final Map<ShardId, Double> ends = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private FleetFixture fleet;
+  private ToDoubleFunction<String> getMaxRate = _ -> MAX_PRIMARY_RATE;
+  private ToIntFunction<String> getSpeed = _ -> 1_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 61, 199, 200})
+  void newStreamsThatCollideAreRegroupedSoonAfterTheyReachTheirRate(int nodeCount) {
+    createFleet(nodeCount);
+    double[] fullRates = fleet.rates.clone();
+    for (int second = 1; second <= 10; second++) {
+      double fraction = second / 10.0;
+      Arrays.setAll(fleet.rates, rank -> fraction * fullRates[rank]);
+      runSeconds(1);
+    }
+    runSeconds(10);
+
+    assertThat(findMaxOfferedRate()).isLessThan(MAX_RELIEVED_RATE);
+    assertThat(fleet.countPrimariesPerBulk()).isEqualTo(12);
+    assertNoRolloverFollows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 10})
+  void tenfoldRateIsRelievedWithinTwentySeconds(int rank) {
+    createSettledFleet(200);
+
+    fleet.rates[rank] *= 10;
+    runSeconds(20);
+
+    assertThat(findMaxOfferedRate()).isLessThan(MAX_RELIEVED_RATE);
+    assertThat(fleet.countPrimariesPerBulk()).isEqualTo(12);
+    assertNoRolloverFollows();
+  }
+
+  @Test
+  void primaryThatSaturatesBelowTheTargetRateIsRelieved() {
+    createSettledFleet(200);
+    String weakNode = listWriteShards(fleet.leader, 100).getFirst().getPrimary();
+    getMaxRate = node -> node.equals(weakNode) ? 12_000 : MAX_PRIMARY_RATE;
+
+    runSeconds(10);
+
+    assertThat(sumOfferedRates().getOrDefault(weakNode, 0.0)).isLessThan(12_000);
+    assertNoRolloverFollows();
+  }
+
+  @Test
+  void generalOverloadCausesNoRollover() {
+    createSettledFleet(9);
+    int indexCount = countIndices();
+    getMaxRate = _ -> 10_000;
+
+    runSeconds(300);
+
+    assertThat(countIndices()).isEqualTo(indexCount);
+  }
+
+  @Test
+  void backlogThatNoSplitCuresCausesFewRollovers() {
+    createSettledFleet(200);
+    getMaxRate = _ -> 4_000;
+
+    runSeconds(300);
+
+    assertThat(fleet.leader.getState().streams().values())
+        .allMatch(stream -> stream.getIndexUuidsCount() <= 6);
+  }
+
+  @Test
+  void slowProcessorsGetNoPrimaryOfASetWithAFastOne() {
+    getSpeed = node -> node.hashCode() % 4 == 0 ? 500 : 1_000;
+    var home = new ControllerFixture("home", 200);
+    recordLoads(home, Map.of());
+    home.putStreamTemplate("{}");
+    home.createStreams(STREAM_COUNT);
+
+    assertThat(listWriteShards(home))
+        .anyMatch(
+            shard ->
+                shard.getVotersList().stream().mapToInt(getSpeed).anyMatch(speed -> speed == 500))
+        .allMatch(
+            shard ->
+                getSpeed.applyAsInt(shard.getPrimary())
+                    == shard.getVotersList().stream().mapToInt(getSpeed).max().orElseThrow());
+  }
+
+  @Test
+  void groupOfAPrimaryWithHalfTheSpeedGetsTwiceTheSets() {
+    createSettledFleet(200);
+    String weakNode = listWriteShards(fleet.leader, 100).getFirst().getPrimary();
+    getSpeed = node -> node.equals(weakNode) ? 500 : 1_000;
+
+    runSeconds(10);
+
+    assertThat(sumOfferedRates().getOrDefault(weakNode, 0.0)).isLessThanOrEqualTo(15_000);
+  }
+
+  private void createFleet(int nodeCount) {
+    fleet = new FleetFixture(nodeCount, 3, TOTAL_RATE, Duration.ZERO);
+  }
+
+  private void createSettledFleet(int nodeCount) {
+    createFleet(nodeCount);
+    runSeconds(70);
+  }
+
+  private void assertNoRolloverFollows() {
+    int indexCount = countIndices();
+    runSeconds(120);
+    assertThat(countIndices()).isEqualTo(indexCount);
+  }
+
+  private int countIndices() {
+    return fleet.leader.getState().indices().size();
+  }
+
+  private Map<String, Double> sumOfferedRates() {
+    return fleet.sumRates(fleet.leader, shard -> List.of(shard.getPrimary()));
+  }
+
+  private double findMaxOfferedRate() {
+    return Collections.max(sumOfferedRates().values());
+  }
+
+  private void runSeconds(int seconds) {
+    ControllerFixture home = fleet.leader;
+    for (int second = 0; second < seconds; second++) {
+      Map<String, Double> offeredRates = sumOfferedRates();
+      List<ShardSample> samples = new ArrayList<>();
+      for (int rank = 0; rank < STREAM_COUNT; rank++) {
+        List<ShardPlacement> shards = listWriteShards(home, rank);
+        for (ShardPlacement shard : shards) {
+          String primary = shard.getPrimary();
+          double acceptedFraction =
+              Math.min(1, getMaxRate.applyAsDouble(primary) / offeredRates.get(primary));
+          double count =
+              acceptedFraction * fleet.rates[rank] / shards.size() * random.nextDouble(0.95, 1.05);
+          double end = ends.merge(ShardId.fromKey(shard.getKey()), count, Double::sum);
+          samples.add(ShardSample.newBuilder().setKey(shard.getKey()).setEnd((long) end).build());
+        }
+      }
+      home.advanceWithoutTick(Duration.ofSeconds(1));
+      home.recordSamples(samples);
+      recordLoads(home, offeredRates);
+      // A tick rolls a limited number of streams over.
+      for (int tick = 0; tick < 10; tick++) {
+        home.advance(Duration.ZERO);
+      }
+    }
+  }
+
+  private void recordLoads(ControllerFixture home, Map<String, Double> offeredRates) {
+    Map<NodeInfo, NodeLoad> loads = new HashMap<>();
+    for (NodeInfo node : home.getState().nodes().values()) {
+      double rate = offeredRates.getOrDefault(node.getName(), 0.0);
+      long delayMicros = rate > getMaxRate.applyAsDouble(node.getName()) ? 800_000 : 500;
+      NodeLoad.Builder load =
+          NodeLoad.newBuilder()
+              .setIntervalMillis(1_000)
+              .setCoreCount(2)
+              .setProcessorSpeed(getSpeed.applyAsInt(node.getName()));
+      load.getWritesBuilder()
+          .setAnsweredCount(rate > 0 ? 300 : 0)
+          .setOfferedItemCount((long) rate)
+          .setQueueDelayMicros(delayMicros)
+          .setLatencyMicros(delayMicros + 4_000);
+      loads.put(node, load.build());
+    }
+    home.update(
+        transaction ->
+            transaction.getSamples().getNodeLoads().recordRound(home.getState().nodes(), loads));
+  }
+}
