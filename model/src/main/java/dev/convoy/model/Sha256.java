@@ -19,7 +19,7 @@ public final class Sha256 {
     return HexFormat.of().formatHex(computeHash(content));
   }
 
-  private static MessageDigest createDigest() {
+  public static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

@@ -38,20 +38,26 @@ public final class BitReader {
         & ((1L << width) - 1);
   }
 
-  /** Sets {@code count} elements of {@code target} to {@code base} plus consecutive fields. */
-  public void readPackedValues(long position, int width, long base, long[] target, int count) {
+  /**
+   * Sets {@code count} elements from {@code target[offset]} on to {@code base} plus consecutive
+   * fields.
+   */
+  public void readPackedValues(
+      long position, int width, long base, long[] target, int offset, int count) {
     byte[] source = bytes;
     if (width == 0) {
-      Arrays.fill(target, 0, count, base);
+      Arrays.fill(target, offset, offset + count, base);
       return;
     }
     // Up to here a field lies in one word, and that word in the array.
     long wordBits = (source.length - (long) Long.BYTES) * Byte.SIZE - position;
-    int fastCount = width > BitWriter.MAX_WIDTH ? 0 : Math.clamp(wordBits / width, 0, count);
-    BitUnpacker.unpackValues(source, position, width, base, target, 0, fastCount);
+    int fastCount =
+        wordBits >= (long) count * width ? count : Math.clamp(wordBits / width, 0, count);
+    fastCount = width > BitWriter.MAX_WIDTH ? 0 : fastCount;
+    BitUnpacker.unpackValues(source, position, width, base, target, offset, fastCount);
     long next = position + (long) fastCount * width;
     for (int index = fastCount; index < count; index++, next += width) {
-      target[index] = base + readBitsAt(next, width);
+      target[offset + index] = base + readBitsAt(next, width);
     }
   }
 

@@ -31,6 +31,35 @@ public final class BitWriter {
     }
   }
 
+  /**
+   * Writes the low {@code width} bits of each value less {@code base}, from {@code from} up to
+   * {@code to}.
+   */
+  public void writePackedValues(long[] values, int from, int to, long base, int width) {
+    if (width == 0) {
+      return;
+    }
+    int offset = (int) (bitCount >>> 3);
+    int usedBits = (int) bitCount & 7;
+    bitCount += (long) (to - from) * width;
+    bytes = ArrayUtil.grow(bytes, Math.toIntExact((bitCount >>> 3) + Long.BYTES));
+    byte[] target = bytes;
+    long mask = -1L >>> -width;
+    long word = target[offset] & ((1 << usedBits) - 1);
+    for (int index = from; index < to; index++) {
+      long value = (values[index] - base) & mask;
+      word |= value << usedBits;
+      usedBits += width;
+      if (usedBits >= Long.SIZE) {
+        BitUtil.VH_LE_LONG.set(target, offset, word);
+        offset += Long.BYTES;
+        usedBits -= Long.SIZE;
+        word = (value >>> 1) >>> (width - usedBits - 1);
+      }
+    }
+    BitUtil.VH_LE_LONG.set(target, offset, word);
+  }
+
   /** Writes the Elias gamma code of {@code value + 1}: 1 bit for 0, 3 for 1 and 2, and so on. */
   public void writeGamma(int value) {
     int width = 31 - Integer.numberOfLeadingZeros(value + 1);

@@ -1,6 +1,7 @@
 package dev.convoy.index.document;
 
 import java.util.stream.LongStream;
+import org.apache.lucene.util.BitUtil;
 
 /** Converts fixed-width runs of ASCII digits. */
 public final class Digits {
@@ -9,6 +10,15 @@ public final class Digits {
 
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(MAX_DECIMAL_COUNT + 1).toArray();
+
+  /** The two digits of each number below 100, as a little-endian pair. Masked indexes fit. */
+  private static final short[] DIGIT_PAIRS = new short[128];
+
+  static {
+    for (int number = 0; number < 100; number++) {
+      DIGIT_PAIRS[number] = (short) (('0' + number / 10) | ('0' + number % 10) << Byte.SIZE);
+    }
+  }
 
   private Digits() {}
 
@@ -62,10 +72,15 @@ public final class Digits {
   /** Writes {@code count} digits, with leading zeros, and returns the offset after them. */
   public static int formatDecimal(long value, int count, byte[] output, int start) {
     long rest = value;
-    for (int offset = start + count - 1; offset >= start; offset--) {
-      long quotient = rest / 10;
-      output[offset] = (byte) ('0' + rest - quotient * 10);
+    int offset = start + count;
+    for (; offset >= start + 2; offset -= 2) {
+      long quotient = rest / 100;
+      BitUtil.VH_LE_SHORT.set(
+          output, offset - 2, DIGIT_PAIRS[(int) (rest - quotient * 100) & 0x7F]);
       rest = quotient;
+    }
+    if (offset > start) {
+      output[start] = (byte) ('0' + rest % 10);
     }
     return start + count;
   }

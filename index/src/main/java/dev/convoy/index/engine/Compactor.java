@@ -194,7 +194,10 @@ final class Compactor {
         (source, document) -> readRow(columns.get(source), document),
         spec.sortField(),
         spec.keepsAllColumns(),
-        blocks.iterator());
+        blocks.iterator(),
+        sources.getFirst().name.firstSeqNo() == 0 && end == spec.end()
+            ? spec.referenceFile()
+            : null);
   }
 
   private Row readRow(ColumnSet source, int document) {

@@ -101,7 +101,8 @@ record ShardCapture(
 
   /** Returns the decoder that has the dictionary of operation {@code seqNo}. */
   RecordDecoder getDecoder(long seqNo) {
-    for (Segment segment : segments) {
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
       if (segment.endsWithReset() && seqNo < segment.getName().end()) {
         return segment.getDecoder();
       }

@@ -22,6 +22,9 @@ final class ColumnBuffer {
   private ByteWriter literals = new ByteWriter(0);
   private int valueCount;
 
+  /** The first capacity. A column that was frequent in its previous block is likely to be again. */
+  private int expectedCount = 2;
+
   ColumnBuffer(int index, @Nullable Binding binding, int variableCount) {
     this.index = index;
     this.binding = binding;
@@ -38,6 +41,10 @@ final class ColumnBuffer {
     return valueCount;
   }
 
+  int getTemplateCount() {
+    return templates.size();
+  }
+
   /** Returns the template's index. */
   int addTemplate(byte[] template) {
     templates.add(template);
@@ -48,7 +55,7 @@ final class ColumnBuffer {
     if (valueCount == integers[0].length) {
       int capacity =
           valueCount < RowBlockWriter.MAX_ROW_COUNT
-              ? Math.max(2, 8 * valueCount)
+              ? Math.max(expectedCount, 8 * valueCount)
               : valueCount + valueCount / 2;
       Arrays.setAll(integers, part -> Arrays.copyOf(integers[part], capacity));
     }
@@ -73,6 +80,8 @@ final class ColumnBuffer {
     }
     Arrays.fill(integers, NO_INTEGERS);
     literals = new ByteWriter(0);
+    expectedCount =
+        valueCount > RowBlockWriter.MAX_ROW_COUNT / 8 ? RowBlockWriter.MAX_ROW_COUNT : 2;
     valueCount = 0;
     return parts;
   }

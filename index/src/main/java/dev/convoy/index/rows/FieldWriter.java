@@ -28,11 +28,21 @@ final class FieldWriter {
   private final long[] variables = new long[ValueTemplates.MAX_VARIABLE_COUNT];
   private @Nullable Template lastTemplate;
 
+  /** The fields that followed this one most recently, which saves a lookup per value. */
+  FieldWriter successor = this;
+
+  FieldWriter otherSuccessor = this;
+
   /** New columns are appended to {@code allColumns}. */
   FieldWriter(@Nullable Binding binding, List<ColumnBuffer> allColumns, DictionaryBudget budget) {
     this.binding = binding;
     this.allColumns = allColumns;
     this.budget = budget;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Bindings are interned.
+  boolean hasBinding(Binding other) {
+    return binding == other;
   }
 
   /** Returns the column that took the value, or null if it has no template. */

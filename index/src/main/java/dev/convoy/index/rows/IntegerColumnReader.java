@@ -123,7 +123,7 @@ public final class IntegerColumnReader {
 
     @Override
     public void copyTo(long[] target, int valueCount) {
-      bits.readPackedValues(position, width, base, target, valueCount);
+      bits.readPackedValues(position, width, base, target, 0, valueCount);
     }
   }
 

@@ -68,9 +68,7 @@ sealed interface IntegerEncoding {
       output.writeGamma(computeWidth(encodedBase));
       output.writeWideBits(encodedBase, computeWidth(encodedBase));
       output.writeGamma(width);
-      for (int index = 0; width > 0 && index < values.length; index++) {
-        output.writeWideBits(values[index] - base, width);
-      }
+      output.writePackedValues(values, 0, values.length, base, width);
     }
 
     private long getBase() {

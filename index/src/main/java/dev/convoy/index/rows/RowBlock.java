@@ -106,9 +106,32 @@ public final class RowBlock {
 
   /** Throws {@link CorruptDataException} unless {@code row} decodes to {@code expected}. */
   public void verifyRow(int row, Row expected) {
-    if (!readRow(row).equals(expected)) {
+    if (!isRowEqual(row, expected)) {
       throw new CorruptDataException(
           "row " + row + " of a block differs from the document at seqNo " + expected.seqNo());
+    }
+  }
+
+  /**
+   * Returns whether {@link #readRow} would equal {@code expected}. It decodes the same text, but
+   * compares each piece in place.
+   */
+  public boolean isRowEqual(int row, Row expected) {
+    try {
+      return getSeqNo(row) == expected.seqNo()
+          && versions.getValue(row) == expected.version()
+          && dictionary.getBranch((int) branchIndexes.getValue(row)).equals(expected.branch())
+          && isContentEqual(row, expected.id(), expected.source());
+    } catch (IndexOutOfBoundsException | DateTimeException malformed) {
+      throw createError(malformed);
+    }
+  }
+
+  /** Decodes all integers at once, which is faster if most rows will be read. */
+  public void decodeIntegers() {
+    for (Values values : usedColumns) {
+      values.selectors = decodeColumn(values.selectors, values.count);
+      Arrays.setAll(values.variables, index -> decodeColumn(values.variables[index], values.count));
     }
   }
 
@@ -184,6 +207,52 @@ public final class RowBlock {
         versions.getValue(row),
         id,
         ranges.build(source.toByteArray()));
+  }
+
+  private boolean isContentEqual(int row, @Nullable String expectedId, SplitSource expected) {
+    byte[] text = expected.getBytes();
+    String id = null;
+    int offset = 0;
+    int valueCount = 0;
+    for (Edge edge : enterRow(row)) {
+      if (!hasTextAt(text, offset, edge.text(), 0, edge.text().length)) {
+        return false;
+      }
+      offset += edge.text().length;
+      if (edge.column() == RowDictionary.END_COLUMN) {
+        break;
+      }
+      Values values = getValues(edge.column());
+      readValue(values, valueIndexes[edge.column()]++);
+      Binding binding = values.column.binding();
+      if (binding == null) {
+        id = new String(value.bytes, value.offset, value.length, StandardCharsets.UTF_8);
+      } else if (valueCount < expected.getValueCount()
+          && Objects.equals(binding, expected.getBinding(valueCount))
+          && expected.getStart(valueCount) == offset
+          && expected.getEnd(valueCount) == offset + value.length
+          && hasTextAt(text, offset, value.bytes, value.offset, value.length)) {
+        offset += value.length;
+        valueCount++;
+      } else {
+        return false;
+      }
+    }
+    nextRow = row + 1;
+    return offset == text.length
+        && valueCount == expected.getValueCount()
+        && Objects.equals(id, expectedId);
+  }
+
+  private static boolean hasTextAt(byte[] text, int offset, byte[] part, int start, int length) {
+    return length <= text.length - offset
+        && Arrays.equals(text, offset, offset + length, part, start, start + length);
+  }
+
+  private static IntegerColumn decodeColumn(IntegerColumn column, int count) {
+    long[] values = new long[count];
+    column.copyTo(values, count);
+    return index -> values[index];
   }
 
   /**

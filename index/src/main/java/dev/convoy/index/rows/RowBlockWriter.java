@@ -67,9 +67,11 @@ public final class RowBlockWriter {
     }
     SplitSource source = row.source();
     int offset = 0;
+    FieldWriter field = ids;
     for (int index = 0; index < source.getValueCount(); index++) {
       int start = source.getStart(index);
-      int column = addValue(getField(source.getBinding(index)), text, start, source.getEnd(index));
+      field = getNextField(field, source.getBinding(index));
+      int column = addValue(field, text, start, source.getEnd(index));
       shapes.addEdge(column, text, offset, start);
       offset = source.getEnd(index);
     }
@@ -109,6 +111,15 @@ public final class RowBlockWriter {
     return block;
   }
 
+  /** Returns a number that changes whenever {@link #finishDictionary} does. */
+  public int getDictionaryEntryCount() {
+    int count = branches.size() + words.getWordCount() + shapes.getEntryCount();
+    for (ColumnBuffer column : columns) {
+      count += 1 + column.getTemplateCount();
+    }
+    return count;
+  }
+
   /** Returns the {@link RowDictionary} of the finished blocks. */
   public byte[] finishDictionary() {
     var content = new ByteWriter(4096);
@@ -127,6 +138,17 @@ public final class RowBlockWriter {
     var checksum = new CRC32C();
     checksum.update(bytes, offset, length);
     return (int) checksum.getValue();
+  }
+
+  private FieldWriter getNextField(FieldWriter previous, Binding binding) {
+    FieldWriter next = previous.successor;
+    if (!next.hasBinding(binding)) {
+      next =
+          previous.otherSuccessor.hasBinding(binding) ? previous.otherSuccessor : getField(binding);
+      previous.otherSuccessor = previous.successor;
+      previous.successor = next;
+    }
+    return next;
   }
 
   private FieldWriter getField(Binding binding) {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,31 @@ public final class RowDictionary {
     return heapBytes;
   }
 
+  /** Returns whether every block that {@code earlier} decodes has the same rows with this one. */
+  public boolean isExtensionOf(RowDictionary earlier) {
+    return words.startsWith(earlier.words)
+        && startsWith(branches, earlier.branches, Branch::equals)
+        && startsWith(edges, earlier.edges, Edge::isEqualTo)
+        && startsWith(
+            shapes,
+            earlier.shapes,
+            (shape, other) ->
+                shape.length == other.length && startsWith(shape, other, Edge::isEqualTo))
+        && startsWith(
+            columns,
+            earlier.columns,
+            (column, other) ->
+                Objects.equals(column.binding, other.binding)
+                    && column.variableCount == other.variableCount
+                    && startsWith(column.templates, other.templates, Arrays::equals));
+  }
+
+  private static <T> boolean startsWith(T[] entries, T[] prefix, BiPredicate<T, T> matches) {
+    return entries.length >= prefix.length
+        && IntStream.range(0, prefix.length)
+            .allMatch(index -> matches.test(entries[index], prefix[index]));
+  }
+
   Branch getBranch(int index) {
     return branches[index];
   }
@@ -106,7 +133,11 @@ public final class RowDictionary {
         Objects.checkIndex(input.readVarInt(), columns.length + 1) - 1, input.readByteArray());
   }
 
-  record Edge(int column, byte[] text) {}
+  record Edge(int column, byte[] text) {
+    private boolean isEqualTo(Edge other) {
+      return column == other.column && Arrays.equals(text, other.text);
+    }
+  }
 
   /**
    * The values of one field whose templates have one number of variables.

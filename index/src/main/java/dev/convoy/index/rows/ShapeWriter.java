@@ -2,6 +2,7 @@ package dev.convoy.index.rows;
 
 import dev.convoy.index.document.CompressedBlock;
 import dev.convoy.model.ByteWriter;
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
 
@@ -9,6 +10,7 @@ import org.apache.lucene.util.BytesRefHash;
 final class ShapeWriter {
   private static final int PREFERRED_EDGE_COUNT = 128;
   private static final int PREFERRED_SHAPE_COUNT = 4;
+  private static final int MAX_KNOWN_EDGE_COUNT = 4;
   private static final int MAX_TABLE_BYTES = 48 << 10;
 
   private final EntryTable edges = new EntryTable(PREFERRED_EDGE_COUNT);
@@ -20,7 +22,21 @@ final class ShapeWriter {
   private int shapeStart;
   private int localShapeCount;
 
+  /** By column plus 1, the first edges of the dictionary. Comparing them is faster than hashing. */
+  private KnownEdge[][] knownEdges = new KnownEdge[0][];
+
+  private record KnownEdge(byte[] text, int index) {}
+
   void addEdge(int column, byte[] text, int start, int end) {
+    if (column + 1 < knownEdges.length) {
+      for (KnownEdge edge : knownEdges[column + 1]) {
+        if (edge.text.length == end - start
+            && Arrays.equals(edge.text, 0, edge.text.length, text, start, end)) {
+          pending.writeVarLong(edge.index + 1L);
+          return;
+        }
+      }
+    }
     int edgeStart = pending.length();
     pending.writeVarLong(0);
     pending.writeVarLong(column + 1L);
@@ -30,6 +46,25 @@ final class ShapeWriter {
     if (index >= 0) {
       pending.truncate(edgeStart);
       pending.writeVarLong(index + 1L);
+      rememberEdge(column + 1, text, start, end, index);
+    }
+  }
+
+  /** Returns a number that grows whenever the dictionary does. */
+  int getEntryCount() {
+    return edges.entries.size() + shapes.entries.size();
+  }
+
+  private void rememberEdge(int slot, byte[] text, int start, int end, int index) {
+    if (slot >= knownEdges.length) {
+      int oldLength = knownEdges.length;
+      knownEdges = Arrays.copyOf(knownEdges, 2 * slot + 1);
+      Arrays.fill(knownEdges, oldLength, knownEdges.length, new KnownEdge[0]);
+    }
+    int count = knownEdges[slot].length;
+    if (count < MAX_KNOWN_EDGE_COUNT) {
+      knownEdges[slot] = Arrays.copyOf(knownEdges[slot], count + 1);
+      knownEdges[slot][count] = new KnownEdge(Arrays.copyOfRange(text, start, end), index);
     }
   }
 

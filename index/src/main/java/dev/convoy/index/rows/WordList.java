@@ -33,6 +33,13 @@ final class WordList {
     return offsets.length - 1;
   }
 
+  boolean startsWith(WordList prefix) {
+    int length = prefix.offsets.length;
+    return offsets.length >= length
+        && Arrays.equals(offsets, 0, length, prefix.offsets, 0, length)
+        && Arrays.equals(bytes, 0, prefix.bytes.length, prefix.bytes, 0, prefix.bytes.length);
+  }
+
   void decodeText(ByteReader codes, ByteWriter text) {
     while (codes.remaining() > 0) {
       int code = codes.readVarInt();
@@ -72,6 +79,10 @@ final class WordList {
         }
       }
       return codes.length() - codeStart < (end - start) / 4 * 3;
+    }
+
+    int getWordCount() {
+      return words.size();
     }
 
     void writeTo(ByteWriter output) {

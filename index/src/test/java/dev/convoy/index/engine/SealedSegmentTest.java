@@ -3,6 +3,7 @@ package dev.convoy.index.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.engine.column.BlockImpacts;
 import dev.convoy.index.engine.column.Column;
@@ -56,6 +57,7 @@ final class SealedSegmentTest {
   private final List<Segment> hotSegments = new ArrayList<>();
   private final List<SealedSegment> sealedSegments = new ArrayList<>();
   private boolean writesSearchIndexes = true;
+  private CompactionSpec.ReferenceFile referenceFile;
 
   @AfterEach
   void releaseSegments() {
@@ -104,7 +106,26 @@ final class SealedSegmentTest {
   }
 
   @Test
+  void fileThatEqualsAVerifiedOneIsNotDecoded() throws IOException {
+    writeHotSegments(0, 1, 50);
+    SealedSegment verified = sealSources(hotSegments, this::readHotRow, _ -> false, null);
+    referenceFile = path -> Files.mismatch(path, verified.getName().resolvePath(directory)) < 0;
+    var callCount = new AtomicInteger();
+    SealedContent.RowSource countedRows =
+        (source, document) -> {
+          callCount.incrementAndGet();
+          return readHotRow(source, document);
+        };
+    sealSources(hotSegments, countedRows, _ -> false, null);
+    assertThat(callCount).hasValue(verified.getDocumentCount());
+
+    sealSources(hotSegments, countedRows, _ -> false, "tag");
+    assertThat(callCount).hasValue(3 * verified.getDocumentCount());
+  }
+
+  @Test
   void writerRejectsARowThatDiffersFromItsSource() throws IOException {
+    referenceFile = _ -> false;
     writeHotSegments(0, 1, 50);
     int documentCount = hotSegments.getFirst().getDocumentCount();
     var callCount = new AtomicInteger();
@@ -207,7 +228,8 @@ final class SealedSegmentTest {
             rows,
             sortField,
             false,
-            ENGINE_BLOCKS.iterator());
+            ENGINE_BLOCKS.iterator(),
+            referenceFile);
     var name =
         new SegmentName(
             0, end, SealedSegmentWriter.writeFile(path, content, writesSearchIndexes), end);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.index.document.RecordCodecTest;
+import dev.convoy.index.document.SplitSource;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.write.InMemoryShard;
@@ -149,6 +150,15 @@ class RowBlockTest {
     for (Row other :
         List.of(
             new Row(0, BRANCH, 1, null, rows.getLast().source()),
+            new Row(1, BRANCH, 1, null, rows.getFirst().source()),
+            new Row(0, new Branch(9, 9), 1, null, rows.getFirst().source()),
+            new Row(0, BRANCH, 1, "id", rows.getFirst().source()),
+            new Row(
+                0,
+                BRANCH,
+                1,
+                null,
+                new SplitSource.Builder().build(rows.getFirst().source().getBytes())),
             new Row(0, BRANCH, 2, null, rows.getFirst().source()))) {
       assertThatThrownBy(() -> block.verifyRow(0, other)).isInstanceOf(CorruptDataException.class);
     }

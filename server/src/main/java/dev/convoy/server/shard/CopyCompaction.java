@@ -5,6 +5,7 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
@@ -46,6 +47,7 @@ final class CopyCompaction {
   private final ShardContext context;
   private final HostedCopy copy;
   private final CompactionPlanner planner = new CompactionPlanner();
+  private final LeaderSealLookup leaderSeal;
   private final ReentrantLock lock = new ReentrantLock(true);
   private volatile String obstacle = "";
   private volatile boolean isProgressing;
@@ -59,6 +61,7 @@ final class CopyCompaction {
   CopyCompaction(ShardContext context, HostedCopy copy) {
     this.context = context;
     this.copy = copy;
+    leaderSeal = new LeaderSealLookup(copy.getShardId());
   }
 
   /** Returns why the last step could not proceed, or an empty string. */
@@ -105,6 +108,23 @@ final class CopyCompaction {
     try {
       ClusterState state = context.metadata.getState();
       CompactionStep step = selectStep(state, forcedEnd);
+      CompactionSpec.ReferenceFile leaderFile = null;
+      if (step instanceof CompactionStep.Compact(long end)) {
+        LeaderSealLookup.Result lookup =
+            leaderSeal.findLeaderFile(
+                store,
+                getIndexInfo(),
+                copy.getIndex().getCompactionStatus(),
+                end,
+                forcedEnd > 0,
+                System.nanoTime());
+        leaderFile = lookup.file();
+        if (lookup.delay().isPositive()) {
+          step =
+              new CompactionStep.Sleep(
+                  RunningTime.getMillis(state.cluster()) + lookup.delay().toMillis() + 1);
+        }
+      }
       long term =
           state
               .shards()
@@ -115,7 +135,7 @@ final class CopyCompaction {
           isWait
               ? System.nanoTime() - lastProgressNanos < NORMAL_WAIT.toNanos()
               : !(step instanceof CompactionStep.Sleep);
-      runStep(step, term, store, compactionPermits);
+      runStep(step, term, store, compactionPermits, leaderFile);
       if (!isWait) {
         lastProgressNanos = System.nanoTime();
       }
@@ -148,7 +168,11 @@ final class CopyCompaction {
   }
 
   private void runStep(
-      CompactionStep step, long term, CommitStore store, Semaphore compactionPermits)
+      CompactionStep step,
+      long term,
+      CommitStore store,
+      Semaphore compactionPermits,
+      CompactionSpec.@Nullable ReferenceFile leaderFile)
       throws IOException {
     switch (step) {
       case CompactionStep.Sleep _, CompactionStep.Wait _ -> {}
@@ -156,7 +180,7 @@ final class CopyCompaction {
           submitCommand(StoreCommand.newBuilder().setRecordGarbage(true));
       case CompactionStep.LogReset _ -> logReset(term);
       case CompactionStep.Upload _ -> copy.maintenance.flushAndStore(store, term).join();
-      case CompactionStep.Compact compact -> compactIndex(compact, compactionPermits);
+      case CompactionStep.Compact compact -> compactIndex(compact, compactionPermits, leaderFile);
       case CompactionStep.Collect(String manifestKey) -> {
         store.collectGarbage(copy.getShardId());
         submitCommand(StoreCommand.newBuilder().setRecordCollection(manifestKey));
@@ -197,18 +221,26 @@ final class CopyCompaction {
     }
   }
 
-  private void compactIndex(CompactionStep.Compact compact, Semaphore permits) throws IOException {
-    IndexInfo index =
-        context
-            .metadata
-            .getState()
-            .indices()
-            .getOrDefault(copy.getShardId().indexUuid(), IndexInfo.getDefaultInstance());
+  private IndexInfo getIndexInfo() {
+    return context
+        .metadata
+        .getState()
+        .indices()
+        .getOrDefault(copy.getShardId().indexUuid(), IndexInfo.getDefaultInstance());
+  }
+
+  private void compactIndex(
+      CompactionStep.Compact compact,
+      Semaphore permits,
+      CompactionSpec.@Nullable ReferenceFile leaderFile)
+      throws IOException {
+    IndexInfo index = getIndexInfo();
     String sortField = index.getSettingsMap().get(IndexSettings.SORT_FIELD);
     permits.acquireUninterruptibly();
     try {
       copy.maintenance
-          .compact(new CompactionSpec(compact.end(), sortField, index.getStream().isEmpty()))
+          .compact(
+              new CompactionSpec(compact.end(), sortField, index.getStream().isEmpty(), leaderFile))
           .join();
     } finally {
       permits.release();

@@ -1,5 +1,6 @@
 package dev.convoy.server.store;
 
+import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
@@ -55,6 +56,14 @@ public interface CommitStore {
    * new manifest. Fails without retrying; another call resumes.
    */
   CompletableFuture<StoredCommit> exportCommit(ShardId shardId, CopyTarget target);
+
+  /**
+   * Returns the digests of the files into which {@code remoteCluster} has compacted the history
+   * below {@code end}, or none if it has yet to store them. Fails if it cannot be asked, or has
+   * compacted further. Blocks.
+   */
+  List<? extends CompactionSpec.ReferenceFile> listRemoteSealedFiles(
+      ShardId shardId, String remoteCluster, long end) throws IOException, InterruptedException;
 
   /** Like {@link #download}, for the sealed files alone. */
   CompletableFuture<StoredCommit> downloadSealedFiles(ShardId shardId, Path directory);

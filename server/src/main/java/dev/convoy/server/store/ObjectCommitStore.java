@@ -216,6 +216,24 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   }
 
   @Override
+  public List<StoredFileDigest> listRemoteSealedFiles(
+      ShardId shardId, String remoteCluster, long end) throws IOException, InterruptedException {
+    CommitRepository repository = getRepository(remoteCluster);
+    StoredCommit commit =
+        TransferPool.waitForResult(
+            control.submit(remoteCluster, shardId, GarbageRules.createReadBarrier()));
+    if (commit.getHistoryStart() < end) {
+      return List.of();
+    }
+    if (commit.getHistoryStart() > end) {
+      throw ConvoyException.shardUnavailable(
+          "cluster [%s] has compacted shard [%s] beyond %d".formatted(remoteCluster, shardId, end));
+    }
+    ObjectKey key = ObjectKey.parse(commit.getManifestKey());
+    return StoredFileDigest.listSealedFiles(key, repository.readManifest(key), end);
+  }
+
+  @Override
   public void collectGarbage(ShardId shardId) throws IOException {
     long startNanos = System.nanoTime();
     while (true) {

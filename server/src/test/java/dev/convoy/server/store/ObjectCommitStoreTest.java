@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.convoy.index.engine.block.BlockFileWriter;
+import dev.convoy.index.engine.block.BlockList;
 import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ClusterState;
@@ -198,6 +200,32 @@ class ObjectCommitStoreTest {
 
     assertThat(imported.get().getEnd()).isEqualTo(1);
     assertThat(home.store.listingCount).hasValue(0);
+  }
+
+  @Test
+  void followerComparesItsFileWithTheLeadersSealedOne() throws Exception {
+    uploadCommit(primary, createCommit(1));
+    assertThat(follower.listRemoteSealedFiles(SHARD, "home", 5)).isEmpty();
+    String name = new SegmentName(0, 5, 0, 5).resolvePath(Path.of("")).toString();
+    Path sealed = source.resolve(name);
+    try (var output = new BlockFileWriter(sealed, BlockFileWriter.LATEST_VERSION)) {
+      new BlockList.Writer(output)
+          .addBlock(new byte[CommitUploader.CHUNK_BYTES], CommitUploader.CHUNK_BYTES);
+      output.finishFile();
+    }
+    uploadCommit(primary, new TestCommit(5, List.of(sealed)));
+
+    StoredFileDigest digest = follower.listRemoteSealedFiles(SHARD, "home", 5).getFirst();
+
+    assertThat(digest.hasSameBytes(sealed)).isTrue();
+    byte[] content = Files.readAllBytes(sealed);
+    for (int offset : new int[] {0, CommitUploader.CHUNK_BYTES - 1, content.length - 1}) {
+      content[offset] ^= 1;
+      assertThat(digest.hasSameBytes(Files.write(target.resolve("own"), content))).isFalse();
+      content[offset] ^= 1;
+    }
+    assertThatThrownBy(() -> follower.listRemoteSealedFiles(SHARD, "home", 3))
+        .hasMessageContaining("beyond 3");
   }
 
   @Test

@@ -116,6 +116,37 @@ class CompactionTest {
     assertThat(searchEvents(east).at("/hits/hits/0")).isEqualTo(expected.at("/hits/hits/1"));
   }
 
+  /** A follower relies on that to skip the verification of its rows. */
+  @Test
+  void regionsSealALargeGenerationIntoEqualFilesWhateverTheirSegments() {
+    var events = new Documents(home, "large-events");
+    events.createStream();
+    for (int bulk = 0; bulk < 4; bulk++) {
+      events.writeAll(
+          "create",
+          IntStream.range(bulk * LIVE_COUNT, (bulk + 1) * LIVE_COUNT)
+              .mapToObj(id -> "id-" + id + "=parcel " + random.nextInt(1_000))
+              .toArray(String[]::new));
+      CLUSTER.waitUntilConverged("large-events");
+      (bulk == 0 ? east : home).post("/large-events/_flush", null);
+    }
+    String index = home.get("/large-events/_search").at("/hits/hits/0/_index").asString();
+    events.rollOver();
+
+    home.put("/large-events/_settings", Map.of("index.compaction.seal_delay", "0s"));
+
+    waitUntilAsserted(
+        () -> assertThat(CLUSTER.listRunningNodes()).allMatch(node -> hasSealedFile(node, index)));
+    assertThat(
+            CLUSTER.listRunningNodes().stream()
+                .flatMap(node -> listSealedFiles(node, index))
+                .map(File::getName)
+                .distinct())
+        .hasSize(1);
+    assertThat(east.get("/" + index + "/_count").required("count").asInt())
+        .isEqualTo(4 * LIVE_COUNT);
+  }
+
   @Test
   void leaseHoldsCompactionBackAndItsExpiryMakesTheFollowerRebuild() {
     var leased = new Documents(home, "leased");
@@ -182,9 +213,13 @@ class CompactionTest {
   }
 
   private static boolean hasSealedFile(String node, String index) {
+    return listSealedFiles(node, index).findAny().isPresent();
+  }
+
+  private static Stream<File> listSealedFiles(String node, String index) {
     String uuid = CLUSTER.getClient(node).get("/" + index + "/_stats").findValue("uuid").asString();
     return listFiles(CLUSTER.getDataDirectory(node).resolve("shards").toFile())
-        .anyMatch(file -> file.getPath().matches(".*" + uuid + ".*/0-\\d+-\\w+-\\d+\\.segment"));
+        .filter(file -> file.getPath().matches(".*" + uuid + ".*/0-\\d+-\\w+-\\d+\\.segment"));
   }
 
   private static List<Path> listDirectories(String region) {

@@ -24,16 +24,17 @@ final class RiceCodes {
       int to = Math.min(values.length, from + GROUP_SIZE);
       int width = selectWidth(values, from, to);
       bits.writeBits(width, WIDTH_BITS);
+      bits.writePackedValues(values, from, to, 0, width);
+      long word = 0;
+      int length = 0;
       for (int index = from; index < to; index++) {
-        bits.writeBits(values[index] & ((1L << width) - 1), width);
-      }
-      for (int index = from; index < to; index++) {
-        int quotient = (int) (values[index] >>> width);
-        for (; quotient >= WORD_BITS; quotient -= WORD_BITS) {
-          bits.writeBits(0, WORD_BITS);
+        for (length += (int) (values[index] >>> width); length >= WORD_BITS; length -= WORD_BITS) {
+          bits.writeBits(word, WORD_BITS);
+          word = 0;
         }
-        bits.writeBits(1L << quotient, quotient + 1);
+        word |= 1L << length++;
       }
+      bits.writeBits(word, length);
     }
     bits.copyTo(output);
   }
@@ -46,9 +47,8 @@ final class RiceCodes {
     for (int from = 0; from < count; from += GROUP_SIZE) {
       int to = Math.min(count, from + GROUP_SIZE);
       int width = (int) bits.readBits(WIDTH_BITS);
-      for (int index = from; index < to; index++) {
-        target[index] = bits.readBits(width);
-      }
+      bits.readPackedValues(
+          bits.skipBits((long) width * (to - from)), width, 0, target, from, to - from);
       long start = bits.skipBits(0);
       long position = start;
       long wordPosition = start - WORD_BITS;

@@ -1,5 +1,6 @@
 package dev.convoy.index.engine.segment;
 
+import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.rows.Row;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param sortField ignored unless it is a keyword or numeric field of some document
  * @param keepsAllColumns whether wide fields get columns too
  * @param engineBlocks opaque. It is consumed after each row has been read once.
+ * @param referenceFile if the new file equals it, its rows are not decoded
  */
 public record SealedContent(
     ShardId shardId,
@@ -30,7 +32,8 @@ public record SealedContent(
     RowSource rows,
     @Nullable String sortField,
     boolean keepsAllColumns,
-    Iterator<byte[]> engineBlocks) {
+    Iterator<byte[]> engineBlocks,
+    CompactionSpec.@Nullable ReferenceFile referenceFile) {
 
   /** Reads a document of one of the {@code sources}. */
   @FunctionalInterface

@@ -2,6 +2,7 @@ package dev.convoy.index.engine.segment;
 
 import static dev.convoy.index.engine.segment.SealedSections.UNNAMED;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.CompressedBlock;
 import dev.convoy.index.document.FieldVisitor;
 import dev.convoy.index.engine.block.BlockFile;
@@ -9,6 +10,7 @@ import dev.convoy.index.engine.block.BlockList;
 import dev.convoy.index.engine.block.CachedBlocks;
 import dev.convoy.index.engine.block.Decoded;
 import dev.convoy.index.engine.block.IntegerLists;
+import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.rows.IntegerColumn;
@@ -145,6 +147,33 @@ final class SealedRows {
       int blockIndex = findBlock(document);
       return numbers.getBlock(blockIndex)[document - getFirstRow(blockIndex)];
     };
+  }
+
+  /**
+   * Returns whether the first {@code count} rows have the values of {@code column} in the
+   * single-valued numeric field {@code name}, or as their sequence numbers. Bypasses the cache.
+   */
+  boolean hasValues(String name, LongArray column, int count) {
+    Mapping mapping = readMapping();
+    MappedField field = name.equals(ShardSnapshot.SEQ_NO_FIELD) ? null : getField(mapping, name);
+    long[] expected = new long[RowBlockWriter.MAX_ROW_COUNT];
+    var collector = new ValueCollector(RowBlockWriter.MAX_ROW_COUNT);
+    for (int blockIndex = 0; getFirstRow(blockIndex) < count; blockIndex++) {
+      RowBlock block = openBlock(blocks.readBlock(blockIndex));
+      int length = Math.min(block.getRowCount(), count - getFirstRow(blockIndex));
+      column.copyRange(getFirstRow(blockIndex), length, expected, 0);
+      // A row without a value must not pass with an earlier block's.
+      Arrays.setAll(
+          collector.values,
+          row -> field == null && row < length ? block.getSeqNo(row) : ~expected[row]);
+      if (field != null) {
+        block.visitField(mapping, field, row -> collector.row = row, collector);
+      }
+      if (!Arrays.equals(expected, 0, length, collector.values, 0, length)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private MappedField getField(Mapping mapping, String name) {

@@ -193,6 +193,10 @@ public final class SealedSegment implements ColumnSet {
     rows.prefetchRows(documents, Math.min(count, MAX_PREFETCHED_HITS));
   }
 
+  SealedRows getRows() {
+    return rows;
+  }
+
   private SeqNoIndex getSeqNoIndex() {
     return file.decodeHeader(
         SealedSections.SEQ_NO_INDEX, UNNAMED, header -> SeqNoIndex.read(file, header));

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the files that {@link SealedSegment} reads. Like {@link SegmentWriter}, it holds one field
@@ -43,7 +44,10 @@ public final class SealedSegmentWriter {
   private final ValueBuffer buffer = new ValueBuffer();
   private final ByteWriter header = new ByteWriter(4096);
   private final RowBlockWriter rows = new RowBlockWriter();
-  private final RowVerifier verifier = new RowVerifier(rows);
+
+  /** Null if the file is expected to equal a verified one. */
+  private final @Nullable RowVerifier verifier;
+
   private final SealedOrder order;
   private final SealedColumnWriter columns;
 
@@ -52,6 +56,7 @@ public final class SealedSegmentWriter {
       throws IOException {
     this.content = content;
     this.output = output;
+    verifier = content.referenceFile() == null ? new RowVerifier(rows) : null;
     order = new SealedOrder(content, buffer);
     columns =
         new SealedColumnWriter(
@@ -63,8 +68,9 @@ public final class SealedSegmentWriter {
   }
 
   /**
-   * Writes and fsyncs {@code path}, and decodes every row and compares it with its source. Returns
-   * the checksum for the file's name. The caller deletes the file after a failure.
+   * Writes and fsyncs {@code path}, and proves that its rows equal their sources: by the bytes of
+   * {@link SealedContent#referenceFile}, or else by decoding every row. Returns the checksum for the
+   * file's name. The caller deletes the file after a failure.
    *
    * @param writesSearchIndexes requires {@link Capability#SEARCH_INDEXES}
    */
@@ -75,6 +81,9 @@ public final class SealedSegmentWriter {
       var writer = new SealedSegmentWriter(content, output, writesSearchIndexes);
       writer.writeSections();
       int checksum = output.finishFile();
+      if (content.referenceFile() != null && content.referenceFile().hasSameBytes(path)) {
+        return checksum;
+      }
       var name = new SegmentName(content.firstSeqNo(), content.end(), checksum, content.end());
       SealedSegment segment = SealedSegment.openFile(path, name, content.shardId());
       try {
@@ -130,12 +139,16 @@ public final class SealedSegmentWriter {
         (document, sourceIndex, sourceDocument) -> {
           Row row = content.rows().readRow(sourceIndex, sourceDocument);
           rows.addRow(row);
-          verifier.addRow(row);
+          if (verifier != null) {
+            verifier.addRow(row);
+          }
           boolean isLast = document + 1 == order.getDocumentCount();
           if (rows.isFull() || isLast) {
             byte[] block = rows.finishBlock();
             blocks.addBlock(block, block.length);
-            verifier.addBlock(block, isLast);
+            if (verifier != null) {
+              verifier.addBlock(block);
+            }
             boundaries.add(document + 1L);
           }
         });
@@ -145,7 +158,11 @@ public final class SealedSegmentWriter {
     // SealedRows keeps this header at any size, so the file's heap estimate must include it.
     output.finishSection(SealedSections.ROWS, UNNAMED, header, true);
     header.truncate(0);
-    header.writeByteArray(rows.finishDictionary());
+    byte[] dictionary = rows.finishDictionary();
+    if (verifier != null) {
+      verifier.verifyWithDictionary(dictionary);
+    }
+    header.writeByteArray(dictionary);
     finishSection(SealedSections.ROW_DICTIONARY, UNNAMED, true);
     return firstRows;
   }
@@ -210,13 +227,13 @@ public final class SealedSegmentWriter {
   }
 
   private void verifySegment(SealedSegment segment) throws IOException {
-    order.visitDocuments(
-        (document, sourceIndex, sourceDocument) -> {
-          if (document < verifier.getUnverifiedCount()) {
-            RowVerifier.checkRow(
-                segment.readRow(document), content.rows().readRow(sourceIndex, sourceDocument));
-          }
-        });
+    if (verifier == null) {
+      order.visitDocuments(
+          (document, sourceIndex, sourceDocument) -> {
+            Row expected = content.rows().readRow(sourceIndex, sourceDocument);
+            RowVerifier.checkRow(segment.readRow(document).equals(expected), expected);
+          });
+    }
     for (String field : columns.listRowFields()) {
       order.collectField(field).loadValues(buffer);
       buffer.sortByDocument(order.getDocumentCount());
@@ -229,7 +246,9 @@ public final class SealedSegmentWriter {
       if (column != null && column.values() instanceof HitValues values) {
         checkField(
             field,
-            IntStream.range(0, column.documents().valueCount()).allMatch(values::hasEqualCopies));
+            segment
+                .getRows()
+                .hasValues(field, values.openScanner(), column.documents().valueCount()));
       }
     }
   }

@@ -81,7 +81,7 @@ final class TextMerger {
         impacts.addTerm(postings, 0, postingCount);
         for (int index = 0; index < postingCount; index++) {
           documentArray.addValue(postings[index] >>> Integer.SIZE);
-          positionArray.addValue((int) postings[index]);
+          positionArray.addValue(postings[index] & Integer.MAX_VALUE);
         }
       }
     }
