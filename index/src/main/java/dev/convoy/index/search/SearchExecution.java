@@ -13,6 +13,7 @@ import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.IndexInfo;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,24 +71,12 @@ public final class SearchExecution {
     // The shard's buckets are garbage once they are serialized.
     try (SearchBudget shardBudget = budget.createChild()) {
       var search = new ShardSearch(plan, snapshot, layout, queue, shardBudget);
-      ConvoyException rejection = plan.rejection();
-      long shardMatchCount =
-          ColumnAccount.runSearch(
+      aggregations =
+          ColumnAccount.<byte @Nullable []>runSearch(
               shardBudget::reserveBytes,
               () ->
-                  ShardReadException.attributeFailure(
-                      snapshot.getShardId(),
-                      () ->
-                          search.searchSegments(
-                              rejection == null ? request.countLimit() - matchCount : 0)));
-      if (rejection != null && shardMatchCount > 0) {
-        throw rejection.withReason(
-            "in index [%s], %s".formatted(index.getName(), rejection.getReason()));
-      }
-      matchCount += shardMatchCount;
-      aggregations =
-          ShardReadException.<byte @Nullable []>attributeFailure(
-              snapshot.getShardId(), search::finishAggregations);
+                  ShardReadException.<byte @Nullable []>attributeFailure(
+                      snapshot.getShardId(), () -> runSearch(search, plan, index)));
     }
     if (queue.getAddedCount() > countBefore) {
       shards.put(
@@ -154,6 +143,20 @@ public final class SearchExecution {
   /** Fetches the documents of the best hits. */
   public PartialResult finish() {
     return new PartialResult(fetchDocuments(), matchCount, shardAggregations, fields);
+  }
+
+  /** Counts the shard's matches, and returns its aggregations. */
+  private byte @Nullable [] runSearch(ShardSearch search, SearchPlan plan, IndexInfo index)
+      throws IOException {
+    ConvoyException rejection = plan.rejection();
+    long shardMatchCount =
+        search.searchSegments(rejection == null ? request.countLimit() - matchCount : 0);
+    if (rejection != null && shardMatchCount > 0) {
+      throw rejection.withReason(
+          "in index [%s], %s".formatted(index.getName(), rejection.getReason()));
+    }
+    matchCount += shardMatchCount;
+    return search.aggregateMatches();
   }
 
   private TopHits fetchDocuments() {

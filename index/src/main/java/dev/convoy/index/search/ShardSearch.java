@@ -3,17 +3,20 @@ package dev.convoy.index.search;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.search.aggregation.Aggregations;
+import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.ColumnValues;
-import dev.convoy.index.search.common.CountCache;
+import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.hit.HitBounds;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
+import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.index.search.match.SegmentMatches;
 import dev.convoy.index.search.match.SegmentRange;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
@@ -38,7 +41,10 @@ final class ShardSearch {
   private final SearchBudget budget;
 
   /** Created for the first segment that is not pruned. */
-  private @Nullable Prepared prepared;
+  private @Nullable SnapshotSearcher searcher;
+
+  /** The matches that are aggregated. */
+  private final List<DocumentSet> matchSets = new ArrayList<>();
 
   /** Counting may stop once the shard's count exceeds this value. */
   private long countLimit;
@@ -48,15 +54,14 @@ final class ShardSearch {
   /** The current batch. It starts small, because many searches need only a few matches. */
   private int[] docs = new int[0];
 
+  private final DocumentBatch batch = new DocumentBatch();
+
   /** What a range is read for. Matches are counted and aggregated. */
   private enum Goal {
     HITS,
     MATCHES,
     BOTH
   }
-
-  private record Prepared(
-      SnapshotSearcher searcher, Aggregations.@Nullable ShardCollector aggregator) {}
 
   ShardSearch(
       SearchPlan plan,
@@ -76,9 +81,7 @@ final class ShardSearch {
   /** Returns the number of matches, which is exact unless it exceeds {@code limit}. */
   long searchSegments(long limit) throws IOException {
     countLimit = limit;
-    if (request.aggregations().readsUnmatchedDocuments()) {
-      var _ = prepare();
-    }
+
     List<SegmentTimestamps> newestFirst = layout.newestFirst();
     for (SegmentTimestamps timestamps :
         request.hits().favorsOldDocuments() ? newestFirst.reversed() : newestFirst) {
@@ -94,12 +97,12 @@ final class ShardSearch {
   }
 
   /** Returns the serialized aggregations, or null if the shard adds nothing to them. */
-  byte @Nullable [] finishAggregations() {
-    return prepared == null
-            || prepared.aggregator == null
-            || (matchCount == 0 && !request.aggregations().readsUnmatchedDocuments())
+  byte @Nullable [] aggregateMatches() throws IOException {
+    Aggregations aggregations = request.aggregations();
+    return aggregations.isEmpty() || (matchCount == 0 && !aggregations.readsUnmatchedDocuments())
         ? null
-        : prepared.aggregator.finish();
+        : aggregations.aggregateShard(
+            new ShardContext(getSearcher(), plan.lookup(), budget, matchSets));
   }
 
   private boolean needsAllMatches() {
@@ -130,23 +133,28 @@ final class ShardSearch {
     Float constantScore = plan.matches().getConstantScore();
     return request.hits().needsScores() && constantScore == null
         ? null
-        : plan.hits().openBounds(prepare().searcher, leaf.reader(), constantScore);
+        : plan.hits().openBounds(getSearcher(), leaf.reader(), constantScore);
   }
 
-  private Prepared prepare() throws IOException {
-    if (prepared == null) {
-      var searcher =
+  private SnapshotSearcher getSearcher() {
+    if (searcher == null) {
+      searcher =
           new SnapshotSearcher(
               snapshot, layout.index(), request.aliases().listAliases(layout.index()), budget);
-      Aggregations aggregations = request.aggregations();
-      prepared =
-          new Prepared(
-              searcher,
-              aggregations.isEmpty()
-                  ? null
-                  : aggregations.openShard(searcher, plan.lookup(), budget));
     }
-    return prepared;
+    return searcher;
+  }
+
+  /** Creates a range that knows about how many of its matches the search needs. */
+  private SegmentRange createRange(
+      SegmentTimestamps timestamps, int startDoc, int endDoc, boolean needsHits) {
+    boolean stopsAtHits = !needsHits || (timestamps.isSorted() && canSkipHits());
+    long neededCount =
+        stopsAtHits && request.aggregations().isEmpty()
+            ? Math.max(countLimit - matchCount, needsHits ? request.hits().getWindowSize() : 0)
+            : Integer.MAX_VALUE;
+    return new SegmentRange(
+        timestamps.leaf, startDoc, endDoc, Math.min(neededCount, Integer.MAX_VALUE), budget);
   }
 
   private void searchSegment(
@@ -160,23 +168,23 @@ final class ShardSearch {
       startDoc = timestamps.countAbove(Math.min(query.max(), pageMax));
       endDoc = timestamps.countAtOrAbove(query.min());
     }
-    int prefixEnd = endDoc == maxDoc ? endDoc : endDoc - endDoc % CountCache.PREFIX_ALIGNMENT;
-    CountCache.Key key =
+    int prefixEnd = endDoc == maxDoc ? endDoc : endDoc - endDoc % MatchCountKey.PREFIX_ALIGNMENT;
+    MatchCountKey key =
         startDoc == 0 && prefixEnd > 0 ? createCountKey(leaf, timestamps, prefixEnd) : null;
     if (key != null) {
-      searchPrefix(new SegmentRange(leaf, 0, prefixEnd, budget), timestamps, needsHits, key);
+      searchPrefix(createRange(timestamps, 0, prefixEnd, needsHits), timestamps, needsHits, key);
       startDoc = prefixEnd;
     }
     if (startDoc < endDoc && (needsHits || needsAllMatches())) {
       searchRange(
-          new SegmentRange(leaf, startDoc, endDoc, budget),
+          createRange(timestamps, startDoc, endDoc, needsHits),
           timestamps,
           needsHits ? Goal.BOTH : Goal.MATCHES);
     }
   }
 
   /** Returns null unless a cached count would save reading the segment's matches. */
-  private CountCache.@Nullable Key createCountKey(
+  private @Nullable MatchCountKey createCountKey(
       LeafReaderContext leaf, SegmentTimestamps timestamps, int endDoc) {
     Object filter = plan.matches().getFilterKey();
     Object segment = ((ColumnLeafReader) leaf.reader()).getColumns().getCacheKey();
@@ -187,7 +195,7 @@ final class ShardSearch {
             || leaf.reader().hasDeletions()
             || checksTime(timestamps)
         ? null
-        : new CountCache.Key(segment, endDoc, filter);
+        : new MatchCountKey(segment, endDoc, filter);
   }
 
   private boolean checksTime(SegmentTimestamps timestamps) {
@@ -197,20 +205,20 @@ final class ShardSearch {
   }
 
   private void searchPrefix(
-      SegmentRange range, SegmentTimestamps timestamps, boolean needsHits, CountCache.Key key)
+      SegmentRange range, SegmentTimestamps timestamps, boolean needsHits, MatchCountKey key)
       throws IOException {
     long countBefore = matchCount;
-    CountCache.Count cached = budget.getCountCache().findCount(key);
+    MatchCountKey.Count cached =
+        budget.getCache().findValue(snapshot.getShardId(), key, MatchCountKey.Count.class);
     if (cached != null && (cached.isExact() || countBefore + cached.value() > countLimit)) {
       if (needsHits) {
         searchRange(range, timestamps, Goal.HITS);
       }
       matchCount = countBefore + cached.value();
     } else if (searchRange(range, timestamps, needsHits ? Goal.BOTH : Goal.MATCHES)
-        >= CountCache.MIN_CANDIDATE_COUNT) {
-      budget
-          .getCountCache()
-          .putCount(key, new CountCache.Count(matchCount - countBefore, matchCount <= countLimit));
+        >= MatchCountKey.MIN_CANDIDATE_COUNT) {
+      var count = new MatchCountKey.Count(matchCount - countBefore, matchCount <= countLimit);
+      budget.getCache().putValue(snapshot.getShardId(), key, count, plan.matches().getKeyBytes());
     }
   }
 
@@ -218,23 +226,24 @@ final class ShardSearch {
   private int searchRange(SegmentRange range, SegmentTimestamps timestamps, Goal goal)
       throws IOException {
     budget.checkDeadline();
-    Prepared shard = prepare();
     SegmentMatches matches =
-        plan.matches().openSegment(shard.searcher, range, checksTime(timestamps));
+        plan.matches().openSegment(getSearcher(), range, checksTime(timestamps));
     if (matches == null) {
       return 0;
     }
     HitPlan.SegmentCollector hits =
         goal == Goal.MATCHES
             ? null
-            : plan.hits().openSegment(shard.searcher, range.leaf().reader(), matches.getScores());
-    Aggregations.DocumentCollector aggregator =
-        goal == Goal.HITS || shard.aggregator == null
+            : plan.hits()
+                .openSegment(getSearcher(), range.leaf().reader(), matches.getScores(), budget);
+    DocumentSet.Builder matchSet =
+        goal == Goal.HITS || request.aggregations().isEmpty()
             ? null
-            : shard.aggregator.openSegment(range.leaf(), matches.getScores());
+            : plan.matches().createSetBuilder(range, matches);
+    long countBefore = matchCount;
     int collectedCount = 0;
     for (int batchSize = FIRST_BATCH_SIZE;
-        hits != null || aggregator != null || (goal != Goal.HITS && !tryFinishCount(matches));
+        hits != null || (matchSet == null && goal != Goal.HITS && !tryFinishCount(matches));
         batchSize = Math.min(4 * batchSize, ColumnValues.BATCH_SIZE)) {
       if (batchSize == ColumnValues.BATCH_SIZE) {
         budget.checkDeadline();
@@ -245,8 +254,8 @@ final class ShardSearch {
         break;
       }
       matchCount += goal == Goal.HITS ? 0 : count;
-      if (aggregator != null) {
-        aggregator.collect(docs, count);
+      if (matchSet != null) {
+        matchSet.addDocuments(docs, count);
       }
       if (hits != null && count > 0) {
         collectedCount += count;
@@ -254,6 +263,14 @@ final class ShardSearch {
             || tryFinishHits(range, timestamps, docs[count - 1] + 1, collectedCount)) {
           hits = null;
         }
+      }
+    }
+    if (matchSet != null) {
+      matches.copyRemaining(matchSet, range);
+      DocumentSet set = matchSet.build();
+      matchCount = countBefore + set.getCount();
+      if (set.getCount() > 0) {
+        matchSets.add(set);
       }
     }
     return matches.getCandidateCount();
@@ -293,8 +310,9 @@ final class ShardSearch {
   }
 
   /** Returns whether the segment's remaining matches were counted at once, or need no counting. */
-  private boolean tryFinishCount(SegmentMatches matches) {
-    int remainingCount = matches.countRemaining();
+  private boolean tryFinishCount(SegmentMatches matches) throws IOException {
+    int remainingCount =
+        matchCount > countLimit ? 0 : matches.countRemaining(countLimit - matchCount);
     matchCount += Math.max(0, remainingCount);
     return remainingCount >= 0 || matchCount > countLimit;
   }
@@ -309,8 +327,13 @@ final class ShardSearch {
     // A sorted segment is newest first and a memory tail oldest first. In the wrong direction,
     // every document would enter the queue.
     boolean reverses = isSorted == request.hits().favorsOldDocuments();
+    if (!isInHitOrder) {
+      batch.setDocuments(docs, count);
+      hits.collectBatch(batch, reverses, queue);
+      return true;
+    }
     for (int i = 0; i < count; i++) {
-      if (!hits.collect(docs[reverses ? count - 1 - i : i], queue) && isInHitOrder) {
+      if (!hits.collect(docs[i], queue)) {
         return false;
       }
     }

@@ -6,7 +6,6 @@ import dev.convoy.index.PinnedSnapshot;
 import dev.convoy.index.RetainedMemory;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
-import dev.convoy.index.search.common.CountCache;
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.Json;
 import dev.convoy.model.MemoryBudget;
@@ -158,7 +157,7 @@ final class LayoutIndependenceTest {
     try (var tail = SearchableShard.open(directory.resolve("tail"));
         var flushed = SearchableShard.open(directory.resolve("flushed"))) {
       List<WriteItem> items =
-          IntStream.range(0, 2 * CountCache.PREFIX_ALIGNMENT + 999)
+          IntStream.range(0, 2 * MatchCountKey.PREFIX_ALIGNMENT + 999)
               .mapToObj(number -> generateSmallItem(random, number))
               .toList();
       flushed.engine().apply(tail.writeItems(items));

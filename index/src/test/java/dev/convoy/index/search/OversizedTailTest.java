@@ -9,8 +9,9 @@ import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.search.common.ColumnValues;
-import dev.convoy.index.search.common.CountCache;
+import dev.convoy.index.search.common.IdleCores;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.model.Json;
 import dev.convoy.model.MemoryBudget;
@@ -115,7 +116,8 @@ final class OversizedTailTest {
     var resources =
         new SearchResources(
             memory,
-            new CountCache(0),
+            new SearchCache(0),
+            IdleCores.NONE,
             () -> peakBytes.accumulateAndGet(memory.getUsedBytes(), Math::max));
     try (var budget =
         new SearchBudget(

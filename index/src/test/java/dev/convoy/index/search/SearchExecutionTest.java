@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.convoy.index.ShardSnapshot;
-import dev.convoy.index.search.common.CountCache;
+import dev.convoy.index.search.common.IdleCores;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.index.search.hit.SourceFilter;
 import dev.convoy.index.write.InMemoryShard;
@@ -239,7 +240,8 @@ final class SearchExecutionTest {
   void memoryLimitRefusesRequestAndIsReleasedOnClose() {
     long deadlineNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
     var resources =
-        new SearchResources(new MemoryBudget("searches", 3 << 20), new CountCache(0), () -> {});
+        new SearchResources(
+            new MemoryBudget("searches", 3 << 20), new SearchCache(0), IdleCores.NONE, () -> {});
     for (int i = 0; i < 2; i++) {
       try (var budget = new SearchBudget(resources, deadlineNanos, () -> false)) {
         budget.reserveBytes(2 << 20);
@@ -252,7 +254,7 @@ final class SearchExecutionTest {
   @Test
   void projectionRefusesOnlyAfterTheBudgetWasExhausted() {
     var memory = new MemoryBudget("searches", 32 << 20);
-    var resources = new SearchResources(memory, new CountCache(0), () -> {});
+    var resources = new SearchResources(memory, new SearchCache(0), IdleCores.NONE, () -> {});
     try (var budget = new SearchBudget(resources, System.nanoTime(), () -> false)) {
       budget.checkProjection(1 << 20, 1, 33);
       assertThat(memory.tryReserve(33 << 20)).isFalse();

@@ -24,7 +24,7 @@ public final class ColumnAccount {
   }
 
   /** Runs {@code search}. {@code reserveBytes} may throw to end it. */
-  public static <T> T runSearch(
+  public static <T extends @Nullable Object> T runSearch(
       LongConsumer reserveBytes, ScopedValue.CallableOp<T, RuntimeException> search) {
     return ScopedValue.where(CURRENT, new ColumnAccount(reserveBytes)).call(search);
   }

@@ -102,7 +102,7 @@ public record RankBitmap(IntToLongFunction longReader, int offset, int wordCount
     }
   }
 
-  private long getWord(int word) {
+  public long getWord(int word) {
     return longReader.applyAsLong(offset + word * ENTRY_BYTES);
   }
 }

@@ -1,20 +1,19 @@
 package dev.convoy.index.search.aggregation;
 
+import dev.convoy.index.search.aggregator.Aggregator;
+import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.FieldLookup;
-import dev.convoy.index.search.common.Scores;
 import dev.convoy.model.ByteReader;
-import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
-import org.apache.lucene.index.LeafReaderContext;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a request's aggregation tree.
  *
- * <p>Each shard collects its documents into a fresh {@link State} and writes it out. The
- * coordinator merges what the shards wrote into another fresh state, and renders that.
+ * <p>Each shard runs an {@link Aggregator}, which writes its result. The coordinator merges what
+ * the shards wrote into a {@link State}, and renders that.
  */
 interface Aggregation {
   /** Throws a 400 unless the aggregation fits the mapping, and registers its fields. */
@@ -22,7 +21,8 @@ interface Aggregation {
 
   State createState();
 
-  SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
+  /** Prepares the shard side. {@code siblings} lets aggregations of one parent share a factory. */
+  Aggregator.Factory planShard(ShardContext shard, Map<Object, Aggregator.Factory> siblings)
       throws IOException;
 
   /** Returns the metrics by which a parent can order its buckets. */
@@ -31,14 +31,15 @@ interface Aggregation {
   }
 
   /**
-   * Returns the accessor of a metric, or null if there is none of that name.
+   * Returns the name by which {@link State#getMetric} and {@link Aggregator#getMetric} know a
+   * metric, or null if there is no such metric.
    *
    * @param metricName null selects the only metric
    */
-  default @Nullable ToDoubleFunction<State> findMetric(@Nullable String metricName) {
+  default @Nullable String resolveMetricName(@Nullable String metricName) {
     List<String> names = listMetricNames();
     String selected = metricName == null && names.size() == 1 ? names.getFirst() : metricName;
-    return selected != null && names.contains(selected) ? state -> state.getMetric(selected) : null;
+    return selected != null && names.contains(selected) ? selected : null;
   }
 
   default boolean readsUnmatchedDocuments() {
@@ -49,20 +50,8 @@ interface Aggregation {
     return false;
   }
 
-  /**
-   * Receives batches of documents in ascending order, once for each parent bucket that holds them.
-   */
-  @FunctionalInterface
-  interface SegmentCollector {
-    /**
-     * Adds each document to its state, which comes from this aggregation's {@link #createState}.
-     */
-    void collect(int[] docs, State[] states, int count) throws IOException;
-  }
-
   /** The result for one parent bucket. */
   interface State {
-    void writeTo(ByteWriter output, ShardContext shard);
 
     void mergeFrom(ByteReader input, RenderContext context);
 
@@ -70,8 +59,8 @@ interface Aggregation {
     void render(String name, RenderContext context);
 
     /**
-     * Returns one of {@link #listMetricNames}, which is not finite for the minimum, maximum or
-     * average of no values.
+     * Returns a metric of {@link #resolveMetricName}, which is not finite for the minimum, maximum
+     * or average of no values.
      */
     default double getMetric(String metricName) {
       throw new IllegalStateException("no metric " + metricName);

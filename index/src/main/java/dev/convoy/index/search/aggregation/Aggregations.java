@@ -1,23 +1,22 @@
 package dev.convoy.index.search.aggregation;
 
-import dev.convoy.index.search.aggregation.Aggregation.SegmentCollector;
 import dev.convoy.index.search.aggregation.Aggregation.State;
+import dev.convoy.index.search.aggregator.Aggregator;
+import dev.convoy.index.search.aggregator.MetricPath;
+import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.Options;
-import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
-import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ByteReader;
-import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
-import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -29,12 +28,6 @@ public final class Aggregations {
   private final List<Aggregation> aggregations = new ArrayList<>();
   private int descendantCount;
   private boolean readsUnmatchedDocuments;
-
-  /** Receives a shard's matching documents, in ascending order per segment. */
-  @FunctionalInterface
-  public interface DocumentCollector {
-    void collect(int[] docs, int count) throws IOException;
-  }
 
   private Aggregations() {}
 
@@ -61,14 +54,12 @@ public final class Aggregations {
     aggregations.forEach(aggregation -> aggregation.resolveFields(lookup));
   }
 
-  public ShardCollector openShard(
-      SnapshotSearcher searcher, FieldLookup lookup, SearchBudget budget) {
-    return new ShardCollector(new ShardContext(searcher, lookup, budget));
+  /** Returns the serialized result of one shard. */
+  public byte[] aggregateShard(ShardContext shard) throws IOException {
+    return shard.aggregateMatches(planShard(shard));
   }
 
-  /**
-   * Merges the results of {@link ShardCollector#finish} and writes one property per aggregation.
-   */
+  /** Merges the results of {@link #aggregateShard} and writes one property per aggregation. */
   public void render(
       List<byte[]> shardResults,
       RenderedFields fields,
@@ -94,55 +85,68 @@ public final class Aggregations {
     return new Bucket(names, states);
   }
 
-  BucketBatch openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
-      throws IOException {
-    var collectors = new SegmentCollector[aggregations.size()];
-    for (int i = 0; i < collectors.length; i++) {
-      collectors[i] = aggregations.get(i).openSegment(shard, leaf, scores);
+  List<Aggregator.Factory> planShard(ShardContext shard) throws IOException {
+    List<Aggregator.Factory> factories = new ArrayList<>();
+    Map<Object, Aggregator.Factory> siblings = new HashMap<>();
+    for (Aggregation aggregation : aggregations) {
+      factories.add(aggregation.planShard(shard, siblings));
     }
-    return new BucketBatch(collectors, shard.budget);
+    return factories;
+  }
+
+  List<Aggregation> listAggregations() {
+    return aggregations;
   }
 
   /**
-   * Returns the accessor of an {@code order} path: {@code name}, {@code name.metric} or {@code
-   * name[metric]}, after any number of {@code filter>}.
+   * Parses an {@code order} path: {@code name}, {@code name.metric} or {@code name[metric]}, after
+   * any number of {@code filter>}.
    */
-  ToDoubleFunction<Bucket> resolveMetric(String path) {
-    ToDoubleFunction<Bucket> metric = findMetric(path);
-    if (metric == null) {
+  MetricPath resolvePath(String path) {
+    MetricPath resolved = findPath(path);
+    if (resolved == null) {
       throw Options.createError("[order] path [" + path + "] names no metric of a sub-aggregation");
     }
-    return metric;
+    return resolved;
   }
 
-  @Nullable ToDoubleFunction<Bucket> findMetric(String path) {
+  @Nullable MetricPath findPath(String path) {
     for (int i = 0; i < names.size(); i++) {
-      ToDoubleFunction<State> metric =
-          path.startsWith(names.get(i))
-              ? findMetric(aggregations.get(i), path.substring(names.get(i).length()))
-              : null;
-      if (metric != null) {
-        int childIndex = i;
-        return bucket -> metric.applyAsDouble(bucket.getChild(childIndex));
+      MetricPath resolved =
+          path.startsWith(names.get(i)) ? findPath(i, path.substring(names.get(i).length())) : null;
+      if (resolved != null) {
+        return resolved;
       }
     }
     return null;
   }
 
-  private static @Nullable ToDoubleFunction<State> findMetric(
-      Aggregation aggregation, String suffix) {
+  /** Returns the accessor of {@code path} in the coordinator's buckets. */
+  ToDoubleFunction<Bucket> createAccessor(MetricPath path) {
+    MetricPath nested = path.nested();
+    if (nested == null) {
+      return bucket -> bucket.getChild(path.childIndex()).getMetric(path.metricName());
+    }
+    ToDoubleFunction<State> accessor =
+        ((FilterAggregation) aggregations.get(path.childIndex())).createChildAccessor(nested);
+    return bucket -> accessor.applyAsDouble(bucket.getChild(path.childIndex()));
+  }
+
+  private @Nullable MetricPath findPath(int childIndex, String suffix) {
+    Aggregation child = aggregations.get(childIndex);
+    if (suffix.startsWith(">") && child instanceof FilterAggregation filter) {
+      MetricPath nested = filter.children.findPath(suffix.substring(1));
+      return nested == null ? null : new MetricPath(childIndex, "", nested);
+    }
+    String name = null;
     if (suffix.isEmpty()) {
-      return aggregation.findMetric(null);
+      name = child.resolveMetricName(null);
+    } else if (suffix.startsWith(".")) {
+      name = child.resolveMetricName(suffix.substring(1));
+    } else if (suffix.startsWith("[") && suffix.endsWith("]")) {
+      name = child.resolveMetricName(suffix.substring(1, suffix.length() - 1));
     }
-    if (suffix.startsWith(".")) {
-      return aggregation.findMetric(suffix.substring(1));
-    }
-    if (suffix.startsWith("[") && suffix.endsWith("]")) {
-      return aggregation.findMetric(suffix.substring(1, suffix.length() - 1));
-    }
-    return suffix.startsWith(">") && aggregation instanceof FilterAggregation filter
-        ? filter.findChildMetric(suffix.substring(1))
-        : null;
+    return name == null ? null : new MetricPath(childIndex, name, null);
   }
 
   private static Aggregations parseLevel(JsonNode parent, long nowMillis, int depth) {
@@ -161,8 +165,7 @@ public final class Aggregations {
       Aggregations children = parseLevel(entry.getValue(), nowMillis, depth + 1);
       level.names.add(entry.getKey());
       level.aggregations.add(
-          parseAggregation(
-              definition.getKey(), definition.getValue(), children, nowMillis, depth == 1));
+          parseAggregation(definition.getKey(), definition.getValue(), children, nowMillis));
       level.readsUnmatchedDocuments |= level.aggregations.getLast().readsUnmatchedDocuments();
       level.descendantCount += 1 + children.descendantCount;
       SearchLimits.checkLimit(
@@ -172,17 +175,17 @@ public final class Aggregations {
   }
 
   private static Aggregation parseAggregation(
-      String type, JsonNode body, Aggregations children, long nowMillis, boolean isTopLevel) {
+      String type, JsonNode body, Aggregations children, long nowMillis) {
     Aggregation aggregation =
         switch (type) {
-          case "terms" -> new TermsAggregation(body, children, nowMillis, isTopLevel);
+          case "terms" -> new TermsAggregation(body, children, nowMillis);
           case "histogram", "date_histogram" ->
               new HistogramAggregation(type, body, children, nowMillis);
           case "range", "date_range" -> new RangeAggregation(type, body, children, nowMillis);
           case "filter" -> new FilterAggregation(body, children, nowMillis);
           case "stats", "min", "max", "sum", "avg", "value_count" ->
               new StatisticsAggregation(type, body, nowMillis);
-          case "cardinality" -> new CardinalityAggregation(body, nowMillis, isTopLevel);
+          case "cardinality" -> new CardinalityAggregation(body, nowMillis);
           case "percentiles" -> new PercentilesAggregation(body, nowMillis);
           case "top_hits" -> new TopHitsAggregation(body, nowMillis);
           default -> throw Options.createError("unknown or unsupported aggregation [" + type + "]");
@@ -191,27 +194,5 @@ public final class Aggregations {
       throw Options.createError("aggregation [" + type + "] does not accept sub-aggregations");
     }
     return aggregation;
-  }
-
-  /** Aggregates one shard. */
-  public final class ShardCollector {
-    private final ShardContext shard;
-    private final Bucket root;
-
-    private ShardCollector(ShardContext shard) {
-      this.shard = shard;
-      this.root = createBucket(shard.budget);
-    }
-
-    public DocumentCollector openSegment(LeafReaderContext leaf, Scores scores) throws IOException {
-      BucketBatch batch = Aggregations.this.openSegment(shard, leaf, scores);
-      return (docs, count) -> batch.addAll(docs, count, root);
-    }
-
-    public byte[] finish() {
-      var output = new ByteWriter(STATE_BYTES);
-      root.writeTo(output, shard);
-      return output.toByteArray();
-    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.index.search.aggregation;
 
+import dev.convoy.index.search.aggregator.KeySource;
+import dev.convoy.index.search.aggregator.ValueSource;
 import dev.convoy.index.search.common.DateMath;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ConvoyException;
@@ -15,6 +17,7 @@ import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The intervals of a {@code date_histogram}, identified by their first epoch millisecond. */
@@ -25,7 +28,16 @@ final class DateIntervals implements HistogramAggregation.Intervals {
   /** Far beyond any date, and small enough that adding a length cannot overflow. */
   private static final double MAX_EPOCH_MILLIS = 0x1p53;
 
+  /** Beyond this magnitude, arithmetic on doubles could move a date to another interval. */
+  private static final long MAX_EXACT_MILLIS = 1L << 50;
+
+  /** Listing more intervals would cost more than it saves. */
+  private static final int MAX_LISTED_COUNT = 4_096;
+
   private final LongUnaryOperator roundDown;
+
+  /** Whether all intervals between two transitions of the zone have {@link #lengthMillis}. */
+  private final boolean hasOneLength;
 
   /** The approximate length of an interval. */
   private final long lengthMillis;
@@ -40,7 +52,12 @@ final class DateIntervals implements HistogramAggregation.Intervals {
   private record Span(long interval, long start, long end) {}
 
   private DateIntervals(
-      LongUnaryOperator roundDown, long lengthMillis, long offsetMillis, ZoneRules rules) {
+      LongUnaryOperator roundDown,
+      boolean hasOneLength,
+      long lengthMillis,
+      long offsetMillis,
+      ZoneRules rules) {
+    this.hasOneLength = hasOneLength;
     this.rules = rules;
     this.roundDown = roundDown;
     this.lengthMillis = lengthMillis;
@@ -71,6 +88,10 @@ final class DateIntervals implements HistogramAggregation.Intervals {
         unit != null && unit.isDateBased()
             ? millis -> roundToDate(millis, unit, zone)
             : millis -> roundToLength(millis, length, zone.getRules()),
+        unit == null
+            || !unit.isDateBased()
+            || unit.equals(ChronoUnit.DAYS)
+            || unit.equals(ChronoUnit.WEEKS),
         length,
         offsetMillis,
         zone.getRules());
@@ -104,6 +125,39 @@ final class DateIntervals implements HistogramAggregation.Intervals {
       next = start;
     }
     return next;
+  }
+
+  @Override
+  public KeySource openKeys(ValueSource values, ValueSource.Bounds bounds) {
+    if (values.type().isFloatingPoint()
+        || bounds.isEmpty()
+        || Math.max(-(double) bounds.minimum(), (double) bounds.maximum()) > MAX_EXACT_MILLIS
+        || Math.max((double) lengthMillis, Math.abs((double) offsetMillis)) > MAX_EXACT_MILLIS) {
+      return HistogramKeys.openGeneral(values, this);
+    }
+    long first = computeStart(bounds.minimum());
+    // A transition also changes the interval that follows it.
+    ZoneOffsetTransition transition =
+        rules.nextTransition(Instant.ofEpochMilli(first - lengthMillis - offsetMillis));
+    if (hasOneLength
+        && (transition == null
+            || transition.getInstant().toEpochMilli() > bounds.maximum() - offsetMillis)) {
+      return HistogramKeys.openUniform(
+          values, bounds, (double) first, (double) lengthMillis, first, lengthMillis, this);
+    }
+    var starts = new LongArrayList();
+    var intervals = new LongArrayList();
+    for (long start = bounds.minimum(); start <= bounds.maximum(); ) {
+      if (starts.size() == MAX_LISTED_COUNT
+          || (bounds.maximum() - start) / lengthMillis > MAX_LISTED_COUNT) {
+        return HistogramKeys.openGeneral(values, this);
+      }
+      Span span = findSpan(start);
+      starts.add(start);
+      intervals.add(span.interval);
+      start = span.end;
+    }
+    return HistogramKeys.openListed(values, starts.toArray(), intervals.toArray());
   }
 
   @Override

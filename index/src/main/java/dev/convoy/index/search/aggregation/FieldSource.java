@@ -1,40 +1,28 @@
 package dev.convoy.index.search.aggregation;
 
-import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
-import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.aggregator.ShardContext;
+import dev.convoy.index.search.aggregator.ValueSource;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
-import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.KeywordText;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.ValueParser;
-import dev.convoy.index.search.common.Values;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.LongFunction;
-import java.util.function.ObjLongConsumer;
-import java.util.stream.IntStream;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.internal.hppc.LongHashSet;
-import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.BytesRef;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The {@code field}, {@code missing}, {@code format} and {@code time_zone} options. */
 final class FieldSource {
-  private static final long MISSING_TERM_ID = -1;
-  private static final int LIVE_KEY_BYTES = 128;
+
   private static final MappedField INDEX_FIELD = Fields.createField("_index", FieldType.KEYWORD);
 
   private final String operation;
@@ -43,12 +31,6 @@ final class FieldSource {
   private final boolean isMissingNumber;
   private final ValueParser parser;
   private final MappedField unmappedField;
-
-  /** Receives each value of a document. */
-  @FunctionalInterface
-  interface NumberCollector {
-    void collect(double value, Aggregation.State state);
-  }
 
   /** Terms are accepted only if {@code unmappedType}, an unmapped field's type, is keyword. */
   FieldSource(String operation, Options options, long nowMillis, FieldType unmappedType) {
@@ -85,7 +67,7 @@ final class FieldSource {
   }
 
   MappedField getField(ShardContext shard) {
-    return shard.lookup.addTargetFormats(selectField(shard.lookup));
+    return shard.getLookup().addTargetFormats(selectField(shard.getLookup()));
   }
 
   MappedField getField(RenderContext context) {
@@ -98,7 +80,7 @@ final class FieldSource {
 
   /** Returns whether another mapping of the target can turn this shard's keys into keywords. */
   boolean mayConvertKeys(ShardContext shard) {
-    List<MappedField> definitions = shard.lookup.listTargetDefinitions(name);
+    List<MappedField> definitions = shard.getLookup().listTargetDefinitions(name);
     return definitions.size() > 1
         && Fields.findCommonType(definitions) == FieldType.KEYWORD
         && getField(shard).type() != FieldType.KEYWORD;
@@ -134,117 +116,40 @@ final class FieldSource {
     return number;
   }
 
-  /** Returns the keys of all live documents of the shard, whether or not they match. */
-  Set<Object> readLiveKeys(ShardContext shard) {
-    Set<Object> keys = new HashSet<>();
-    for (LeafReaderContext leaf : shard.searcher.getIndexReader().leaves()) {
-      ColumnValues column = openColumn(shard, leaf);
-      LongFunction<Object> toKey = openDecoder(shard, leaf);
-      Bits liveDocs = leaf.reader().getLiveDocs();
-      var seenValues = new LongHashSet();
-      for (int start = 0, end; start < leaf.reader().maxDoc(); start = end) {
-        shard.budget.checkDeadline();
-        end = start + Math.min(ColumnValues.BATCH_SIZE, leaf.reader().maxDoc() - start);
-        int[] docs =
-            IntStream.range(start, end)
-                .filter(doc -> liveDocs == null || liveDocs.get(doc))
-                .toArray();
-        for (int i = column.readBatch(docs, docs.length) - 1; i >= 0; i--) {
-          if (seenValues.add(column.getValues()[i])) {
-            Object key = toKey.apply(column.getValues()[i]);
-            shard.budget.reserveBytes(
-                LIVE_KEY_BYTES + (key instanceof String term ? 2L * term.length() : 0));
-            keys.add(key);
-          }
-        }
-      }
-    }
-    return keys;
-  }
-
-  ColumnValues openColumn(ShardContext shard, LeafReaderContext leaf) {
-    var column = new ColumnValues(leaf.reader(), name, shard.budget);
+  /** Returns the field as the shard reads it. */
+  ValueSource openValues(ShardContext shard) {
     MappedField field = getField(shard);
-    MappedField own = Fields.findField(shard.lookup.getMapping(), name);
-    if (own != null && own.type() != field.type()) {
-      column.convertIntegersToDoubles();
-    }
-    if (missing != null || name.equals(INDEX_FIELD.name())) {
-      column.setMissingValue(
-          field.type().isStoredAsTerm()
-              ? MISSING_TERM_ID
-              : parser.parseStoredValue(field, Objects.requireNonNull(missing)));
-    }
-    return column;
-  }
-
-  /** Returns whether {@link #openTermCounts} can replace the column and its decoder. */
-  boolean isPlainKeyword(ShardContext shard) {
-    return getField(shard).type() == FieldType.KEYWORD
-        && missing == null
-        && !name.equals(INDEX_FIELD.name());
-  }
-
-  /** Counts terms for a top-level aggregation, which reads them from {@code shard} at the end. */
-  Aggregation.SegmentCollector openTermCounts(ShardContext shard, LeafReaderContext leaf) {
-    Column column = ColumnValues.findColumn(leaf.reader(), name);
-    if (column == null) {
-      return (_, _, _) -> {};
-    }
-    var counts = new TermCounts(column, openColumn(shard, leaf), shard.budget);
-    shard.termCounts.computeIfAbsent(this, _ -> new ArrayList<>()).add(counts);
-    return (docs, _, count) -> counts.addDocuments(docs, count);
-  }
-
-  /** Passes the terms that {@link #openTermCounts} counted, and their document counts. */
-  void visitCountedTerms(ShardContext shard, ObjLongConsumer<BytesRef> visitor) {
-    List<TermCounts> segments = shard.termCounts.get(this);
-    if (segments != null) {
-      TermCounts.mergeSegments(segments, visitor);
-    }
-  }
-
-  Aggregation.SegmentCollector openNumbers(
-      ShardContext shard, LeafReaderContext leaf, NumberCollector target) {
-    ColumnValues column = openColumn(shard, leaf);
-    FieldType type = getField(shard).type();
-    return (docs, states, count) -> {
-      int valueCount = column.readBatch(docs, count);
-      for (int i = 0; i < valueCount; i++) {
-        target.collect(type.decodeDouble(column.getValues()[i]), states[column.getRows()[i]]);
-      }
-    };
-  }
-
-  /** Returns the function from a value of {@link #openColumn} to its bucket key. */
-  LongFunction<Object> openDecoder(ShardContext shard, LeafReaderContext leaf) {
-    FieldType type = getField(shard).type();
-    if (!type.isStoredAsTerm()) {
-      return stored -> Values.decodeKey(type, stored);
-    }
+    FieldType type = field.type();
     if (name.equals(INDEX_FIELD.name())) {
-      return _ -> shard.searcher.getIndexName();
+      return new ValueSource(
+          name, FieldType.KEYWORD, false, null, shard.getSearcher().getIndexName());
     }
-    Object missingValue =
-        missing != null && type == FieldType.IP ? IpAddress.parse(missing) : missing;
-    KeywordReader keywords = KeywordReader.open(leaf.reader(), name);
-    return id ->
-        keywords == null || id == MISSING_TERM_ID
-            ? Objects.requireNonNull(missingValue)
-            : Values.decodeTerm(type, keywords.readTerm((int) id));
+    if (type.isStoredAsTerm()) {
+      return new ValueSource(
+          name,
+          type,
+          false,
+          null,
+          missing != null && type == FieldType.IP ? IpAddress.parse(missing).term() : missing);
+    }
+    MappedField own = Fields.findField(shard.getLookup().getMapping(), name);
+    return new ValueSource(
+        name,
+        type,
+        own != null && own.type() != type,
+        missing == null ? null : parser.parseStoredValue(field, missing),
+        null);
   }
 
   /**
-   * Like {@link #openDecoder}, for keys that are hashed and so cannot be converted in the merge.
+   * Returns the conversion of keys that are hashed and so cannot be converted in the merge, if any.
    */
-  LongFunction<Object> openDistinctKeys(ShardContext shard, LeafReaderContext leaf) {
-    LongFunction<Object> toKey = openDecoder(shard, leaf);
+  @Nullable UnaryOperator<Object> findKeyConverter(ShardContext shard) {
     if (!mayConvertKeys(shard)) {
-      return toKey;
+      return null;
     }
-    KeywordText text = shard.lookup.findKeywordText(name);
-    return value ->
-        text == null ? toKey.apply(value).toString() : text.formatDistinctKey(toKey.apply(value));
+    KeywordText text = shard.getLookup().findKeywordText(name);
+    return key -> text == null ? key.toString() : text.formatDistinctKey(key);
   }
 
   /** Returns the text form of a date or boolean, or null for other types. */

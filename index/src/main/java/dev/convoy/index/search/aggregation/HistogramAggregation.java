@@ -2,13 +2,17 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
-import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.aggregator.Aggregator;
+import dev.convoy.index.search.aggregator.BucketPlan;
+import dev.convoy.index.search.aggregator.BucketSelection;
+import dev.convoy.index.search.aggregator.KeySource;
+import dev.convoy.index.search.aggregator.ShardContext;
+import dev.convoy.index.search.aggregator.ValueSource;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ConvoyException;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +20,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.apache.lucene.index.LeafReaderContext;
 import tools.jackson.databind.JsonNode;
 
 /** One bucket per interval of numbers ({@code histogram}) or time ({@code date_histogram}). */
@@ -25,8 +28,8 @@ final class HistogramAggregation extends BucketAggregation {
       List.of("field", "missing", "offset", "min_doc_count", "extended_bounds", "order", "keyed");
 
   private final String type;
-  private final FieldSource source;
-  private final Intervals intervals;
+  final FieldSource source;
+  final Intervals intervals;
   private final int minDocumentCount;
   private final boolean keyed;
   private final JsonNode extendedBounds;
@@ -42,6 +45,9 @@ final class HistogramAggregation extends BucketAggregation {
     }
 
     long findNextInterval(long interval);
+
+    /** Returns keys that write the interval of each value within {@code bounds}. */
+    KeySource openKeys(ValueSource values, ValueSource.Bounds bounds);
 
     /** Returns the first value of {@code interval}. */
     Number getKey(long interval);
@@ -62,7 +68,7 @@ final class HistogramAggregation extends BucketAggregation {
     minDocumentCount = options.getCount("min_doc_count", 0);
     keyed = options.getBoolean("keyed", false);
     extendedBounds = options.get("extended_bounds");
-    order = parseOrder(options.get("order"));
+    order = createComparator(parseOrder(options.get("order")));
   }
 
   @Override
@@ -71,25 +77,13 @@ final class HistogramAggregation extends BucketAggregation {
   }
 
   @Override
-  SegmentCollector openKeys(ShardContext shard, LeafReaderContext leaf, SegmentBuckets target)
-      throws IOException {
-    FieldType fieldType = source.getField(shard).type();
-    ColumnValues column = source.openColumn(shard, leaf);
-    return (docs, states, count) -> {
-      int valueCount = column.readBatch(docs, count);
-      long[] values = column.getValues();
-      int[] rows = column.getRows();
-      for (int i = 0; i < valueCount; i++) {
-        long interval = intervals.findInterval(fieldType.decodeDouble(values[i]));
-        // A later date can be in an earlier interval, but a document's equal keys must be adjacent.
-        int slot = i;
-        for (; slot > 0 && rows[slot - 1] == rows[i] && values[slot - 1] > interval; slot--) {
-          values[slot] = values[slot - 1];
-        }
-        values[slot] = interval;
-      }
-      target.addValues(docs, states, column, valueCount, Long::valueOf);
-    };
+  BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories) {
+    ValueSource values = source.openValues(shard);
+    return new BucketPlan(
+        shard,
+        intervals.openKeys(values, values.findBounds(shard)),
+        BucketSelection.ALL,
+        childFactories);
   }
 
   @Override
@@ -161,6 +155,11 @@ final class HistogramAggregation extends BucketAggregation {
     @Override
     public long findNextInterval(long interval) {
       return interval + 1;
+    }
+
+    @Override
+    public KeySource openKeys(ValueSource values, ValueSource.Bounds bounds) {
+      return HistogramKeys.openUniform(values, bounds, offset, width, 0, 1, this);
     }
 
     @Override

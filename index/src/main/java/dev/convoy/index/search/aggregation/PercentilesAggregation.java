@@ -1,33 +1,24 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.search.aggregator.Aggregator;
+import dev.convoy.index.search.aggregator.Distribution;
+import dev.convoy.index.search.aggregator.PercentilesAggregator;
+import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
-import dev.convoy.index.search.common.Scores;
-import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ByteReader;
-import dev.convoy.model.ByteWriter;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.internal.hppc.LongIntHashMap;
-import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/**
- * Percentiles from a count per distinct value. Above its capacity it drops the fewest low bits of
- * each value that make the values fit, which is a function of the set of values alone.
- */
+/** Percentiles of a {@link Distribution}. */
 final class PercentilesAggregation implements Aggregation {
-  private static final int CAPACITY = 8_192;
-  private static final int BYTES_PER_VALUE = 56;
+  private static final int RENDERED_VALUE_BYTES = 56;
 
-  private final FieldSource source;
+  final FieldSource source;
   private final double[] percents;
   private final boolean keyed;
 
@@ -64,128 +55,54 @@ final class PercentilesAggregation implements Aggregation {
 
   /** A metric is one of {@link #percents}, in any notation. */
   @Override
-  public @Nullable ToDoubleFunction<State> findMetric(@Nullable String metricName) {
+  public @Nullable String resolveMetricName(@Nullable String metricName) {
     int index =
         metricName == null
             ? (percents.length == 1 ? 0 : -1)
             : Arrays.binarySearch(
                 percents, Options.parseDecimal("order", metricName).doubleValue());
-    return index < 0 ? null : state -> ((Distribution) state).getPercentile(index);
+    return index < 0 ? null : Double.toString(percents[index]);
   }
 
   @Override
   public State createState() {
-    return new Distribution();
+    return new Result();
   }
 
   @Override
-  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
-      throws IOException {
-    return source.openNumbers(
-        shard,
-        leaf,
-        (value, state) ->
-            ((Distribution) state).addValue(Double.doubleToLongBits(value), 1, shard.budget));
+  public Aggregator.Factory planShard(
+      ShardContext shard, Map<Object, Aggregator.Factory> siblings) {
+    return new PercentilesAggregator.Plan(source.openValues(shard));
   }
 
-  /**
-   * The map's hash function collides for keys that end in 32 or more zeros, as rounded doubles do.
-   */
-  private static long toMapKey(long bits) {
-    return Long.reverseBytes(bits);
-  }
+  private final class Result implements State {
+    private final Distribution distribution = new Distribution();
 
-  private final class Distribution implements State {
-    /**
-     * Positions in {@link #keys} and {@link #counts}. An object per value would make each garbage
-     * collection during a large search pause all requests for tens of milliseconds.
-     */
-    private final LongIntHashMap indicesByKey = new LongIntHashMap();
-
-    /** The bits of each distinct double, truncated toward zero. */
-    private long[] keys = LongsRef.EMPTY_LONGS;
-
-    private long[] counts = LongsRef.EMPTY_LONGS;
-    private int droppedBitCount;
-    private long totalCount;
-    private int reservedValueCount;
-
-    /** The last result of {@link #getPercentile}, which sorting asks for in each comparison. */
+    /** The last result of {@link #getMetric}, which sorting asks for in each comparison. */
     private @Nullable Percentile cachedPercentile;
 
-    private record Percentile(int index, long totalCount, double value) {}
+    private record Percentile(String name, double value) {}
 
-    double getPercentile(int index) {
-      if (cachedPercentile == null
-          || cachedPercentile.index != index
-          || cachedPercentile.totalCount != totalCount) {
-        cachedPercentile = new Percentile(index, totalCount, computePercentiles()[index]);
+    @Override
+    public void mergeFrom(ByteReader input, RenderContext context) {
+      distribution.mergeFrom(input, context.budget);
+      cachedPercentile = null;
+    }
+
+    @Override
+    public double getMetric(String metricName) {
+      if (cachedPercentile == null || !cachedPercentile.name.equals(metricName)) {
+        cachedPercentile =
+            new Percentile(
+                metricName, distribution.computePercentile(Double.parseDouble(metricName)));
       }
       return cachedPercentile.value;
     }
 
-    void addValue(long bits, long count, SearchBudget budget) {
-      totalCount += count;
-      incrementCount(bits, count);
-      if (indicesByKey.size() > reservedValueCount) {
-        reservedValueCount++;
-        budget.reserveBytes(BYTES_PER_VALUE);
-      }
-      while (indicesByKey.size() > CAPACITY) {
-        reducePrecision(droppedBitCount + 1);
-      }
-    }
-
-    private void incrementCount(long bits, long count) {
-      long key = bits & (-1L << droppedBitCount);
-      int slot = indicesByKey.indexOf(toMapKey(key));
-      if (indicesByKey.indexExists(slot)) {
-        counts[indicesByKey.indexGet(slot)] += count;
-      } else {
-        int index = indicesByKey.size();
-        indicesByKey.indexInsert(slot, toMapKey(key), index);
-        keys = ArrayUtil.grow(keys, index + 1);
-        counts = ArrayUtil.grow(counts, index + 1);
-        keys[index] = key;
-        counts[index] = count;
-      }
-    }
-
-    /** Compacts the arrays in place, which moves no entry to a higher index. */
-    private void reducePrecision(int newDroppedBitCount) {
-      int previousSize = indicesByKey.size();
-      indicesByKey.clear();
-      droppedBitCount = newDroppedBitCount;
-      for (int index = 0; index < previousSize; index++) {
-        incrementCount(keys[index], counts[index]);
-      }
-    }
-
-    @Override
-    public void writeTo(ByteWriter output, ShardContext shard) {
-      output.writeVarLong(droppedBitCount);
-      output.writeVarLong(indicesByKey.size());
-      for (int index = 0; index < indicesByKey.size(); index++) {
-        output.writeLong(keys[index]);
-        output.writeVarLong(counts[index]);
-      }
-    }
-
-    @Override
-    public void mergeFrom(ByteReader input, RenderContext context) {
-      int otherDroppedBitCount = input.readVarInt();
-      if (otherDroppedBitCount > droppedBitCount) {
-        reducePrecision(otherDroppedBitCount);
-      }
-      for (int remaining = input.readCount(); remaining > 0; remaining--) {
-        addValue(input.readLong(), input.readVarLong(), context.budget);
-      }
-    }
-
     @Override
     public void render(String name, RenderContext context) {
-      double[] results = computePercentiles();
-      context.budget.reserveBytes((long) results.length * BYTES_PER_VALUE);
+      double[] results = distribution.computePercentiles(percents);
+      context.budget.reserveBytes((long) results.length * RENDERED_VALUE_BYTES);
       context.startResult("tdigest_percentiles", name);
       context.startContainer("values", keyed);
       for (int i = 0; i < percents.length; i++) {
@@ -199,27 +116,6 @@ final class PercentilesAggregation implements Aggregation {
         }
       }
       context.endContainerAndResult(keyed);
-    }
-
-    /** Percentile p is the value with zero-based rank {@code floor(p / 100 * totalCount)}. */
-    private double[] computePercentiles() {
-      double[] values =
-          Arrays.stream(keys, 0, indicesByKey.size())
-              .mapToDouble(Double::longBitsToDouble)
-              .sorted()
-              .toArray();
-      var results = new double[percents.length];
-      int valueIndex = -1;
-      long cumulativeCount = 0;
-      for (int i = 0; i < percents.length; i++) {
-        long rank = (long) (percents[i] / 100 * totalCount);
-        while (cumulativeCount <= rank && valueIndex + 1 < values.length) {
-          cumulativeCount +=
-              counts[indicesByKey.get(toMapKey(Double.doubleToLongBits(values[++valueIndex])))];
-        }
-        results[i] = valueIndex < 0 ? Double.NaN : values[valueIndex];
-      }
-      return results;
     }
   }
 }

@@ -2,37 +2,35 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
-import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.aggregator.Aggregator;
+import dev.convoy.index.search.aggregator.BucketPlan;
+import dev.convoy.index.search.aggregator.BucketSelection;
+import dev.convoy.index.search.aggregator.RangeKeys;
+import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.index.LeafReaderContext;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** One bucket per listed range. {@code from} is inclusive and {@code to} is exclusive. */
 final class RangeAggregation extends BucketAggregation {
   private final String type;
-  private final FieldSource source;
+  final FieldSource source;
   private final List<Options> definitions;
   private final boolean keyed;
 
   /** {@code index} is the range's position in the request, and the key of its bucket. */
-  private record Range(long index, @Nullable String label, Bound from, Bound to) {
-    boolean contains(FieldType fieldType, long storedValue) {
-      return from.isReachedBy(fieldType, storedValue) && !to.isReachedBy(fieldType, storedValue);
-    }
-  }
+  record Range(long index, @Nullable String label, Bound from, Bound to) {}
 
   /** {@code exactValue} is set for an integer field, if {@code value} may have been rounded. */
-  private record Bound(double value, @Nullable BigDecimal exactValue) {
+  record Bound(double value, @Nullable BigDecimal exactValue) {
     /** The bound is rounded like the field's values, so that 0.1 is in a range from 0.1. */
     boolean isReachedBy(FieldType fieldType, long storedValue) {
       double decoded = fieldType.decodeDouble(storedValue);
@@ -69,33 +67,21 @@ final class RangeAggregation extends BucketAggregation {
   }
 
   @Override
-  SegmentCollector openKeys(ShardContext shard, LeafReaderContext leaf, SegmentBuckets target)
-      throws IOException {
-    ColumnValues column = source.openColumn(shard, leaf);
+  BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories) {
     MappedField field = source.getField(shard);
-    List<Range> ranges = resolveRanges(field);
-    int[] lastMatchedRows = new int[ranges.size()];
-    return (docs, states, count) -> {
-      Arrays.fill(lastMatchedRows, -1);
-      int valueCount = column.readBatch(docs, count);
-      for (int i = 0; i < valueCount; i++) {
-        int row = column.getRows()[i];
-        for (Range range : ranges) {
-          if (lastMatchedRows[(int) range.index] != row
-              && range.contains(field.type(), column.getValues()[i])) {
-            lastMatchedRows[(int) range.index] = row;
-            target.add(docs[row], range.index, states[row]);
-          }
-        }
-      }
-    };
-  }
-
-  @Override
-  void finishShardBuckets(Buckets buckets, ShardContext shard) {
-    for (long index = 0; readsUnmatchedDocuments() && index < definitions.size(); index++) {
-      buckets.getOrCreateBucket(index, shard.budget);
+    List<LongPredicate> starts = new ArrayList<>();
+    List<LongPredicate> ends = new ArrayList<>();
+    for (Options range : definitions) {
+      Bound from = parseBound(field, range, "from", Double.NEGATIVE_INFINITY);
+      Bound to = parseBound(field, range, "to", Double.POSITIVE_INFINITY);
+      starts.add(stored -> from.isReachedBy(field.type(), stored));
+      ends.add(stored -> to.isReachedBy(field.type(), stored));
     }
+    return new BucketPlan(
+        shard,
+        new RangeKeys(source.openValues(shard), starts, ends, shard),
+        BucketSelection.withEmptyKeys(readsUnmatchedDocuments() ? definitions.size() : 0),
+        childFactories);
   }
 
   @Override
@@ -128,7 +114,7 @@ final class RangeAggregation extends BucketAggregation {
         : "*";
   }
 
-  private List<Range> resolveRanges(MappedField field) {
+  List<Range> resolveRanges(MappedField field) {
     List<Range> ranges = new ArrayList<>();
     for (Options range : definitions) {
       ranges.add(

@@ -1,16 +1,18 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
-import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.aggregator.Aggregator;
+import dev.convoy.index.search.aggregator.ShardContext;
+import dev.convoy.index.search.aggregator.Statistics;
+import dev.convoy.index.search.aggregator.StatisticsAggregator;
+import dev.convoy.index.search.aggregator.ValueSource;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
-import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteReader;
-import dev.convoy.model.ByteWriter;
-import java.io.IOException;
 import java.util.List;
-import org.apache.lucene.index.LeafReaderContext;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The {@code stats} aggregation, and those that return one of its five metrics. */
@@ -20,7 +22,7 @@ final class StatisticsAggregation implements Aggregation {
   private static final List<String> METRIC_NAMES = List.of("count", "min", "max", "avg", "sum");
 
   private final String type;
-  private final FieldSource source;
+  final FieldSource source;
 
   StatisticsAggregation(String type, JsonNode body, long nowMillis) {
     Options options = Options.parse(type, body, "field", "missing", "format");
@@ -41,65 +43,42 @@ final class StatisticsAggregation implements Aggregation {
 
   @Override
   public State createState() {
-    return new Statistics();
+    return new Result();
   }
 
   @Override
-  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
-      throws IOException {
-    if (source.getField(shard).type().isStoredAsTerm()) {
-      ColumnValues column = source.openColumn(shard, leaf);
-      return (docs, states, count) -> {
-        for (int i = column.readBatch(docs, count) - 1; i >= 0; i--) {
-          ((Statistics) states[column.getRows()[i]]).count++;
-        }
-      };
-    }
-    return source.openNumbers(shard, leaf, (value, state) -> ((Statistics) state).addValue(value));
+  public @Nullable String resolveMetricName(@Nullable String metricName) {
+    String name = Aggregation.super.resolveMetricName(metricName);
+    return "value".equals(name) ? type : name;
   }
 
-  private final class Statistics implements State {
-    private final ExactSum sum = new ExactSum();
-    private long count;
-    private double min = Double.POSITIVE_INFINITY;
-    private double max = Double.NEGATIVE_INFINITY;
+  @Override
+  public Aggregator.Factory planShard(
+      ShardContext shard, Map<Object, Aggregator.Factory> siblings) {
+    ValueSource values = source.openValues(shard);
+    var plan =
+        (StatisticsAggregator.Plan)
+            siblings.computeIfAbsent(values, _ -> new StatisticsAggregator.Plan(values, shard));
+    (type.equals(STATS) ? METRIC_NAMES : List.of(type)).forEach(plan::addMetric);
+    return plan;
+  }
 
-    void addValue(double value) {
-      count++;
-      min = Math.min(min, value);
-      max = Math.max(max, value);
-      sum.add(value);
-    }
-
-    @Override
-    public void writeTo(ByteWriter output, ShardContext shard) {
-      output.writeVarLong(count);
-      Values.writeDouble(output, min);
-      Values.writeDouble(output, max);
-      sum.writeTo(output);
-    }
+  private final class Result implements State {
+    private final Statistics statistics = new Statistics();
 
     @Override
     public void mergeFrom(ByteReader input, RenderContext context) {
-      count += input.readVarLong();
-      min = Math.min(min, Values.readDouble(input));
-      max = Math.max(max, Values.readDouble(input));
-      sum.mergeFrom(input);
+      statistics.mergeFrom(input);
     }
 
     @Override
     public double getMetric(String metricName) {
-      return switch (metricName.equals("value") ? type : metricName) {
-        case "min" -> min;
-        case "max" -> max;
-        case "avg" -> sum.toDouble() / count;
-        case "sum" -> sum.toDouble();
-        default -> (double) count;
-      };
+      return statistics.getMetric(metricName.equals("value") ? type : metricName);
     }
 
     @Override
     public void render(String name, RenderContext context) {
+      long count = statistics.getCount();
       context.startResult(type, name);
       for (String metricName : listMetricNames()) {
         if (metricName.equals("count") || type.equals(VALUE_COUNT)) {

@@ -1,7 +1,11 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
-import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.aggregator.Aggregator;
+import dev.convoy.index.search.aggregator.BucketPlan;
+import dev.convoy.index.search.aggregator.BucketSelection;
+import dev.convoy.index.search.aggregator.KeySource;
+import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Values;
@@ -10,12 +14,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.function.BiConsumer;
-import java.util.function.LongFunction;
-import org.apache.lucene.index.LeafReaderContext;
 import tools.jackson.databind.JsonNode;
 
 /** One bucket per distinct value. Each shard sends its best {@code shard_size} buckets. */
@@ -23,20 +22,18 @@ final class TermsAggregation extends BucketAggregation {
   /** Results are exact by default for a field with up to this many distinct values per shard. */
   private static final int MIN_DEFAULT_SHARD_SIZE = 500;
 
-  private static final int KEPT_BUCKET_BYTES = 160;
   private static final JsonNode BY_COUNT = Json.MAPPER.createObjectNode().put("_count", "desc");
 
-  private final FieldSource source;
+  final FieldSource source;
   private final int size;
-  private final int shardSize;
-  private final int minDocumentCount;
-  private final boolean isTopLevel;
-  private final JsonNode firstCriterion;
-  private final Comparator<Map.Entry<Object, Bucket>> order;
+  final int shardSize;
+  final int minDocumentCount;
+  final List<BucketSelection.Criterion> criteria;
+  final Comparator<Map.Entry<Object, Bucket>> order;
 
-  TermsAggregation(JsonNode body, Aggregations children, long nowMillis, boolean isTopLevel) {
+  TermsAggregation(JsonNode body, Aggregations children, long nowMillis) {
     super(children);
-    this.isTopLevel = isTopLevel;
+
     // The last two options choose an algorithm in Elasticsearch and never change a result.
     Options options =
         Options.parse(
@@ -61,10 +58,10 @@ final class TermsAggregation extends BucketAggregation {
     if (size == 0) {
       throw Options.createError("[terms] requires [size] to be at least 1");
     }
-    JsonNode criteria =
-        Options.toList(options.get("order")).isEmpty() ? BY_COUNT : options.get("order");
-    order = parseOrder(criteria);
-    firstCriterion = Options.toList(criteria).getFirst();
+    criteria =
+        parseOrder(
+            Options.toList(options.get("order")).isEmpty() ? BY_COUNT : options.get("order"));
+    order = createComparator(criteria);
   }
 
   @Override
@@ -73,15 +70,24 @@ final class TermsAggregation extends BucketAggregation {
   }
 
   @Override
-  SegmentCollector openKeys(ShardContext shard, LeafReaderContext leaf, SegmentBuckets target)
+  BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories)
       throws IOException {
-    if (countsTerms(shard)) {
-      return source.openTermCounts(shard, leaf);
-    }
-    ColumnValues column = source.openColumn(shard, leaf);
-    LongFunction<Object> toKey = source.openDecoder(shard, leaf);
-    return (docs, states, count) ->
-        target.addValues(docs, states, column, column.readBatch(docs, count), toKey);
+    ShardContext documents = minDocumentCount == 0 ? shard.getLiveDocuments() : shard;
+    KeySource keys = documents.openValueKeys(source.openValues(shard));
+    // Empty buckets differ only in their keys.
+    boolean hasDescendingKeys =
+        criteria.stream()
+            .filter(BucketSelection.Criterion::isKey)
+            .findFirst()
+            .map(BucketSelection.Criterion::isDescending)
+            .orElse(false);
+    long[] emptyKeys =
+        minDocumentCount == 0 ? documents.listKeys(keys, hasDescendingKeys) : new long[0];
+    // A key among the first overall is also among the first of each shard that has it.
+    boolean isExact =
+        criteria.getFirst().isKey() && !source.mayConvertKeys(shard) && minDocumentCount <= 1;
+    return new BucketPlan(
+        shard, keys, new BucketSelection(shardSize, criteria, emptyKeys, !isExact), childFactories);
   }
 
   @Override
@@ -92,70 +98,6 @@ final class TermsAggregation extends BucketAggregation {
   @Override
   Object convertKey(Object key, RenderContext context) {
     return source.convertKey(context, key);
-  }
-
-  @Override
-  void finishShardBuckets(Buckets buckets, ShardContext shard) {
-    if (minDocumentCount == 0) {
-      addEmptyBuckets(buckets, shard);
-    }
-    if (!countsTerms(shard) && buckets.bucketsByKey.size() <= shardSize) {
-      return;
-    }
-    var kept = new PriorityQueue<>(order.reversed());
-    var dropped = new LongSummaryStatistics();
-    BiConsumer<Object, Bucket> selector =
-        (key, bucket) -> {
-          Map.Entry<Object, Bucket> entry = Map.entry(key, bucket);
-          if (kept.size() < shardSize) {
-            kept.add(entry);
-          } else if (order.compare(entry, kept.element()) < 0) {
-            dropped.accept(kept.remove().getValue().getDocumentCount());
-            kept.add(entry);
-          } else {
-            dropped.accept(bucket.getDocumentCount());
-          }
-        };
-    buckets.bucketsByKey.forEach(selector);
-    source.visitCountedTerms(
-        shard,
-        (term, documentCount) -> {
-          if (kept.size() < shardSize) {
-            shard.budget.reserveBytes(KEPT_BUCKET_BYTES + 2L * term.length);
-          }
-          selector.accept(Values.decodeUtf8(term), Bucket.ofCount(documentCount));
-        });
-    buckets.droppedDocumentCount = dropped.getSum();
-    buckets.bucketsByKey.clear();
-    kept.forEach(entry -> buckets.bucketsByKey.put(entry.getKey(), entry.getValue()));
-    // A key among the first overall is also among the first of each shard that has it.
-    buckets.countErrorBound =
-        firstCriterion.has("_key") && !source.mayConvertKeys(shard) && minDocumentCount <= 1
-            ? 0
-            : Math.max(0, dropped.getMax());
-  }
-
-  /** Adds the best {@code shard_size} values of the shard that no document of the parent has. */
-  private void addEmptyBuckets(Buckets buckets, ShardContext shard) {
-    List<Object> keys =
-        shard.liveKeys.computeIfAbsent(
-            this,
-            _ -> {
-              Bucket empty = children.createBucket(shard.budget);
-              return source.readLiveKeys(shard).stream()
-                  .map(key -> Map.entry(key, empty))
-                  .sorted(order)
-                  .map(Map.Entry::getKey)
-                  .toList();
-            });
-    long maxCount = (long) buckets.bucketsByKey.size() + shardSize;
-    for (int i = 0; i < keys.size() && buckets.bucketsByKey.size() < maxCount; i++) {
-      buckets.getOrCreateBucket(keys.get(i), shard.budget);
-    }
-  }
-
-  private boolean countsTerms(ShardContext shard) {
-    return isTopLevel && minDocumentCount > 0 && children.isEmpty() && source.isPlainKeyword(shard);
   }
 
   @Override

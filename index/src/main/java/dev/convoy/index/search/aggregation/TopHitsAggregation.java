@@ -1,25 +1,23 @@
 package dev.convoy.index.search.aggregation;
 
+import dev.convoy.index.search.aggregator.Aggregator;
+import dev.convoy.index.search.aggregator.ShardContext;
+import dev.convoy.index.search.aggregator.TopHitsAggregator;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
-import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchLimits;
-import dev.convoy.index.search.hit.Highlighter;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.HitRequest;
 import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.model.ByteReader;
-import dev.convoy.model.ByteWriter;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.index.LeafReaderContext;
 import tools.jackson.databind.JsonNode;
 
 /** The best hits of each parent bucket. */
 final class TopHitsAggregation implements Aggregation {
-  private final HitRequest request;
+  final HitRequest request;
   private final long nowMillis;
 
   TopHitsAggregation(JsonNode body, long nowMillis) {
@@ -57,36 +55,18 @@ final class TopHitsAggregation implements Aggregation {
   }
 
   @Override
-  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
-      throws IOException {
-    HitPlan.SegmentCollector hits =
-        createPlan(shard.lookup).openSegment(shard.searcher, leaf.reader(), scores);
-    return (docs, states, count) -> {
-      for (int i = 0; i < count; i++) {
-        var bucket = (BucketHits) states[i];
-        if (bucket.matchCount++ < request.getWindowSize()) {
-          shard.budget.reserveBytes(HitQueue.HIT_BYTES);
-        }
-        hits.collect(docs[i], bucket.queue);
-      }
-    };
+  public Aggregator.Factory planShard(
+      ShardContext shard, Map<Object, Aggregator.Factory> siblings) {
+    return new TopHitsAggregator.Plan(request, createPlan(shard.getLookup()), shard.getSearcher());
   }
 
-  private HitPlan createPlan(FieldLookup lookup) {
+  HitPlan createPlan(FieldLookup lookup) {
     return new HitPlan(request, lookup, nowMillis, List.of(), null);
   }
 
   private final class BucketHits implements State {
     private final HitQueue queue = new HitQueue(request);
     private long matchCount;
-
-    @Override
-    public void writeTo(ByteWriter output, ShardContext shard) {
-      output.writeVarLong(matchCount);
-      queue
-          .fetchDocuments(_ -> shard.searcher.getSnapshot(), _ -> Highlighter.NONE, shard.budget)
-          .writeTo(output);
-    }
 
     @Override
     public void mergeFrom(ByteReader input, RenderContext context) {

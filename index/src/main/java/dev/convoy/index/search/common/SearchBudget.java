@@ -78,8 +78,22 @@ public final class SearchBudget implements AutoCloseable {
     child.memory.transferTo(memory);
   }
 
-  public CountCache getCountCache() {
-    return resources.counts();
+  public SearchCache getCache() {
+    return resources.cache();
+  }
+
+  public IdleCores getIdleCores() {
+    return resources.idleCores();
+  }
+
+  /** Returns the heap that all searches of the node share. */
+  public long getLimitBytes() {
+    return resources.memory().getLimitBytes();
+  }
+
+  /** Returns the sum of this budget's reservations. */
+  public synchronized long getReservedBytes() {
+    return memory.getHeldBytes() - spareBytes;
   }
 
   /**

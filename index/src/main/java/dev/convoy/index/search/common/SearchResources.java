@@ -8,10 +8,16 @@ import dev.convoy.model.MemoryBudget;
  * @param preemptionPoint runs at each {@link SearchBudget#checkDeadline}, and may end the search by
  *     throwing
  */
-public record SearchResources(MemoryBudget memory, CountCache counts, Runnable preemptionPoint) {
+public record SearchResources(
+    MemoryBudget memory, SearchCache cache, IdleCores idleCores, Runnable preemptionPoint) {
+  private static final long STANDALONE_CACHE_BYTES = 64 << 20;
+
   /** Returns resources for searches outside a node. */
   public static SearchResources createUnlimited() {
     return new SearchResources(
-        new MemoryBudget("searches", Long.MAX_VALUE), new CountCache(Long.MAX_VALUE), () -> {});
+        new MemoryBudget("searches", Long.MAX_VALUE),
+        new SearchCache(STANDALONE_CACHE_BYTES),
+        IdleCores.NONE,
+        () -> {});
   }
 }

@@ -123,6 +123,13 @@ public final class Values {
     }
   }
 
+  /** Like {@link #write} of {@link #decodeTerm}, without decoding the bytes. */
+  public static void writeTerm(ByteWriter output, FieldType type, BytesRef term) {
+    output.writeByte(type == FieldType.IP ? IP_TAG : STRING_TAG);
+    output.writeVarLong(term.length);
+    output.writeBytes(term.bytes, term.offset, term.length);
+  }
+
   public static @Nullable Object read(ByteReader input) {
     int tag = input.readByte();
     return switch (tag) {

@@ -6,11 +6,13 @@ import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.KeywordText;
 import dev.convoy.index.search.common.Scores;
+import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.hit.SortSource.ValueReader;
@@ -19,7 +21,6 @@ import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
@@ -92,9 +93,10 @@ public final class HitPlan {
         : Long.MIN_VALUE;
   }
 
-  public SegmentCollector openSegment(SnapshotSearcher searcher, LeafReader reader, Scores scores)
+  public SegmentCollector openSegment(
+      SnapshotSearcher searcher, LeafReader reader, Scores scores, SearchBudget budget)
       throws IOException {
-    return new SegmentCollector(searcher, reader, scores);
+    return new SegmentCollector(searcher, reader, scores, budget);
   }
 
   /** {@code constantScore} is the score of every match, if they have the same one. */
@@ -179,14 +181,16 @@ public final class HitPlan {
     private final ValueReader[] sortReaders = new ValueReader[sources.size()];
     private final ValueReader collapseReader;
     private final NumericDocValues seqNos;
-    private final IntUnaryOperator ranks;
     private final ColumnSet columns;
+    private final LeafReader reader;
+    private final SearchBudget budget;
+    private @Nullable HitRanks ranks;
 
-    // The first sort key keeps every document from this rank on out of this queue.
-    private int rejectedRank;
-    private @Nullable HitQueue rejectingQueue;
+    /** The first sort key keeps every document from this rank on out of the queue. */
+    private long rejectedRank = HitRanks.NO_REJECTION;
 
-    private SegmentCollector(SnapshotSearcher searcher, LeafReader reader, Scores scores)
+    private SegmentCollector(
+        SnapshotSearcher searcher, LeafReader reader, Scores scores, SearchBudget budget)
         throws IOException {
       this.searcher = searcher;
       this.scores = scores;
@@ -195,13 +199,38 @@ public final class HitPlan {
       }
       collapseReader = openCollapseReader(reader);
       columns = ((ColumnLeafReader) reader).getColumns();
-      ranks = sources.getFirst().openRanks(reader);
+      this.reader = reader;
+      this.budget = budget;
       seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
     }
 
     /** Loads the likely hits' timestamps and sequence numbers together, so their misses overlap. */
     public void prefetchValues(int[] docs, int count, HitQueue queue) {
       columns.prefetchHits(docs, Math.min(count, queue.getFreeCount() + 1));
+    }
+
+    public HitRanks getRanks() {
+      if (ranks == null) {
+        // The maximum score covers every match.
+        ranks = sources.getFirst().openRanks(reader, request.needsScores(), budget);
+      }
+      return ranks;
+    }
+
+    /**
+     * Collects {@code batch}, backward if {@code reverses}. Every call must pass the same queue.
+     */
+    public void collectBatch(DocumentBatch batch, boolean reverses, HitQueue queue)
+        throws IOException {
+      long[] batchRanks = getRanks().readRanks(batch);
+      int[] docs = batch.getDocs();
+      int count = batch.getCount();
+      for (int i = 0; i < count; i++) {
+        int row = reverses ? count - 1 - i : i;
+        if (batchRanks[row] < rejectedRank && !collect(docs[row], queue)) {
+          rejectedRank = HitRanks.rejectRank(batchRanks[row], rejectedRank);
+        }
+      }
     }
 
     /** Returns false if the first sort key alone keeps {@code doc} out of {@code queue}. */
@@ -211,17 +240,11 @@ public final class HitPlan {
         score = scores.getScore(doc);
         queue.recordScore(score);
       }
-      int rank = ranks.applyAsInt(doc);
-      if (queue.equals(rejectingQueue) && rank >= rejectedRank) {
-        return false;
-      }
+
       Object firstValue = sortReaders[0].read(doc);
       Hit threshold = queue.getThreshold();
       if (threshold != null && firstKey.compare(firstValue, threshold.sortValues()[0]) > 0) {
-        if (rank != SortSource.NO_RANK) {
-          rejectedRank = rank;
-          rejectingQueue = queue;
-        }
+
         return false;
       }
       if (afterValues.length == 0 || firstKey.compare(firstValue, afterValues[0]) >= 0) {

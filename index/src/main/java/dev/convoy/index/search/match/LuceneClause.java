@@ -3,8 +3,11 @@ package dev.convoy.index.search.match;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
 import java.util.List;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.TwoPhaseIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Any query, evaluated document by document with Lucene's iterators. */
@@ -27,12 +30,34 @@ final class LuceneClause implements SegmentClause {
 
   @Override
   public DocumentSource openSource(List<DocumentFilter> filters) throws IOException {
-    return new ScorerCursor(getSupplier().get(Long.MAX_VALUE), range, false);
+    return new ScorerCursor(openScorer(Long.MAX_VALUE), range, false);
   }
 
   @Override
   public DocumentFilter openFilter(long candidateCount) throws IOException {
-    return new ScorerCursor(getSupplier().get(candidateCount), range, false);
+    return new ScorerCursor(openScorer(candidateCount), range, false);
+  }
+
+  @Override
+  public DocumentBits openBits() throws IOException {
+    Scorer scorer = openScorer(Long.MAX_VALUE);
+    TwoPhaseIterator verifier = scorer.twoPhaseIterator();
+    DocIdSetIterator candidates = verifier == null ? scorer.iterator() : verifier.approximation();
+    return (from, to, words) -> {
+      int doc = candidates.docID() < from ? candidates.advance(from) : candidates.docID();
+      for (; doc < to; doc = candidates.nextDoc()) {
+        if (verifier == null || verifier.matches()) {
+          words[(doc - Words.getBase(from)) >>> 6] |= 1L << doc;
+        }
+      }
+    };
+  }
+
+  /** A supplier yields only one scorer. */
+  private Scorer openScorer(long leadCost) throws IOException {
+    Scorer scorer = getSupplier().get(leadCost);
+    supplier = null;
+    return scorer;
   }
 
   private ScorerSupplier getSupplier() throws IOException {

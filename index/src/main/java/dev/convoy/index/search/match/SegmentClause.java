@@ -3,7 +3,10 @@ package dev.convoy.index.search.match;
 import java.io.IOException;
 import java.util.List;
 
-/** One required clause on one segment. The cheapest produces candidates; the others filter them. */
+/**
+ * A {@link Filter} on a range of one segment. In a conjunction, the cheapest clause produces
+ * candidates and the others filter them, unless matches are so dense that bit sets are faster.
+ */
 interface SegmentClause {
   /**
    * Returns about how many candidates it has, or any value from {@code maxCost} up if not fewer.
@@ -16,4 +19,7 @@ interface SegmentClause {
   DocumentSource openSource(List<DocumentFilter> filters) throws IOException;
 
   DocumentFilter openFilter(long candidateCount) throws IOException;
+
+  /** Needs no estimate, and may be used beside a filter of the same clause. */
+  DocumentBits openBits() throws IOException;
 }

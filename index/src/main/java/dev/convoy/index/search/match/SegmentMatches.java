@@ -1,33 +1,35 @@
 package dev.convoy.index.search.match;
 
-import dev.convoy.index.engine.column.LiveBits;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.Scores;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The live matches of one segment, in ascending batches. */
+/** The live matches in a range of one segment, in ascending batches of at least 64 candidates. */
 public final class SegmentMatches {
   private static final Comparator<DocumentFilter> EXPENSIVE_LAST =
       Comparator.comparing(filter -> filter instanceof DocumentFilter.Expensive);
 
   private final DocumentSource source;
   private final List<DocumentFilter> filters;
-  private final @Nullable LiveBits liveDocs;
+  private final @Nullable LiveFilter liveDocs;
   private final Scores scores;
   private int candidateCount;
 
   SegmentMatches(
       DocumentSource source,
       List<DocumentFilter> filters,
-      @Nullable LiveBits liveDocs,
+      @Nullable LiveFilter liveDocs,
       Scores scores) {
+    if (liveDocs != null && source instanceof WindowSource windows) {
+      windows.wrapBits(liveDocs::wrapBits);
+    }
     this.source = source;
     this.filters = filters;
     filters.sort(EXPENSIVE_LAST);
-    this.liveDocs = liveDocs;
+    this.liveDocs = source instanceof WindowSource ? null : liveDocs;
     this.scores = scores;
   }
 
@@ -35,9 +37,9 @@ public final class SegmentMatches {
     return scores;
   }
 
-  /** Returns the number of candidates that were read so far. */
+  /** Returns the number of candidates that were tested so far. */
   public int getCandidateCount() {
-    return candidateCount;
+    return source instanceof WindowSource windows ? windows.getTestedCount() : candidateCount;
   }
 
   /** Writes the matches among the next candidates. Returns their number, or -1 at the end. */
@@ -47,29 +49,45 @@ public final class SegmentMatches {
       return -1;
     }
     candidateCount += count;
-    for (int i = 0; i < filters.size() && count > 0; i++) {
-      count = filters.get(i).retainMatches(docs, count);
-    }
-    if (liveDocs == null) {
-      return count;
-    }
-    int liveCount = 0;
-    for (int i = 0; i < count; i++) {
-      docs[liveCount] = docs[i];
-      liveCount += liveDocs.get(docs[i]) ? 1 : 0;
-    }
-    return liveCount;
+    count = DocumentFilter.applyAll(filters, docs, count);
+    return liveDocs == null ? count : liveDocs.retainMatches(docs, count);
   }
 
-  /** Returns the number of unread matches, or -1 if that takes reading them. */
-  public int countRemaining() {
-    int count = filters.isEmpty() ? source.countRemaining() : -1;
-    if (count < 0 || liveDocs == null) {
-      return count;
+  /**
+   * Returns the number of unread matches, which is exact unless it exceeds {@code limit}, and ends
+   * the reading. Returns -1 if counting takes reading batches.
+   */
+  public int countRemaining(long limit) throws IOException {
+    if (!filters.isEmpty()) {
+      return -1;
     }
-    int[] deletedDocs = liveDocs.listDeletedDocuments(count);
-    return deletedDocs == null
-        ? -1
-        : count - (int) Arrays.stream(deletedDocs).filter(source::isRemaining).count();
+    if (source instanceof WindowSource windows) {
+      return windows.countDocuments(limit);
+    }
+    int count = source.countRemaining();
+    return count < 0 || liveDocs == null ? count : liveDocs.countLive(source, count);
+  }
+
+  /** Adds the unread matches to {@code target}, whose range must be that of these matches. */
+  public void copyRemaining(DocumentSet.Builder target, SegmentRange range) throws IOException {
+    if (filters.isEmpty() && !target.hasVaryingScores()) {
+      if (source instanceof WindowSource windows) {
+        windows.copyTo(target);
+        return;
+      }
+      if (liveDocs == null && source.countRemaining() == range.getSize() - target.getCount()) {
+        target.addWholeRange();
+        return;
+      }
+    }
+    int[] docs = new int[Math.clamp(range.getSize(), Long.SIZE, ColumnValues.BATCH_SIZE)];
+    for (int count = readBatch(docs, docs.length);
+        count >= 0;
+        count = readBatch(docs, docs.length)) {
+      target.addDocuments(docs, count);
+      if (candidateCount >= ColumnValues.BATCH_SIZE) {
+        range.budget().checkDeadline();
+      }
+    }
   }
 }

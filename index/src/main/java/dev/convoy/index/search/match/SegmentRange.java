@@ -5,8 +5,28 @@ import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
 import org.apache.lucene.index.LeafReaderContext;
 
-/** The documents from {@code startDoc} up to {@code endDoc}, exclusive, of one segment. */
-public record SegmentRange(LeafReaderContext leaf, int startDoc, int endDoc, SearchBudget budget) {
+/**
+ * The documents from {@code startDoc} up to {@code endDoc}, exclusive, of one segment.
+ *
+ * @param neededMatchCount about how many matches the search reads before it stops. It only selects
+ *     between an index, which yields all matches at once, and a scan.
+ */
+public record SegmentRange(
+    LeafReaderContext leaf, int startDoc, int endDoc, long neededMatchCount, SearchBudget budget) {
+  /** Creates a range all of whose matches are needed. */
+  public SegmentRange(LeafReaderContext leaf, int startDoc, int endDoc, SearchBudget budget) {
+    this(leaf, startDoc, endDoc, Integer.MAX_VALUE, budget);
+  }
+
+  public int getSize() {
+    return endDoc - startDoc;
+  }
+
+  /** Tests each value of {@code field} in a window. */
+  DocumentBits openValueBits(String field, ValuePredicate predicate) {
+    return new ColumnScan(new ColumnValues(leaf.reader(), field, budget), predicate);
+  }
+
   /** Returns every document of the range. */
   DocumentSource openSource() {
     return new DocumentSource() {

@@ -3,82 +3,154 @@ package dev.convoy.index.search.match;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.InvertedIndex;
-import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.search.common.ColumnValues;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.index.Term;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Requires one of a few terms. A keyword filter reads the column instead of merging postings. */
+/**
+ * Requires one of some terms. It reads their postings, or a keyword's column if that is cheaper.
+ */
 final class TermsClause implements SegmentClause {
+  /** The postings of up to this many terms are read side by side. */
+  private static final int MAX_CURSOR_COUNT = 16;
+
+  /** Opening a term's postings costs about as much as reading this many. */
+  private static final int COST_PER_TERM = 64;
+
   private final Column column;
   private final InvertedIndex index;
-  private final int[] termIds;
+  private final TermIds ids;
   private final SegmentRange range;
-  private final SegmentClause disjunction;
   private final List<InvertedIndex.Postings> postings = new ArrayList<>(1);
+  private long postingCount;
+  private @Nullable SegmentClause union;
 
-  private TermsClause(Column column, int[] termIds, SegmentRange range, SegmentClause disjunction) {
+  private TermsClause(Column column, TermIds ids, SegmentRange range) {
     this.column = column;
     this.index = Objects.requireNonNull(column.terms());
-    this.termIds = termIds;
+    this.ids = ids;
     this.range = range;
-    this.disjunction = disjunction;
   }
 
-  /** Returns null if the segment has none of the terms. {@code disjunction} is an equal clause. */
+  /** Returns null if {@code finder} finds no term of {@code field} in the segment. */
   static @Nullable SegmentClause open(
-      List<Term> terms, SegmentRange range, SegmentClause disjunction) {
-    Column column = ColumnValues.findColumn(range.leaf().reader(), terms.getFirst().field());
+      String field, IOFunction<InvertedIndex, TermIds> finder, SegmentRange range)
+      throws IOException {
+    Column column = ColumnValues.findColumn(range.leaf().reader(), field);
     if (column == null || column.terms() == null) {
       return null;
     }
-    int[] termIds = new int[terms.size()];
-    int count = 0;
-    for (Term term : terms) {
-      termIds[count] = column.terms().findTerm(term.bytes());
-      count += termIds[count] < 0 ? 0 : 1;
-    }
-    return count == 0
-        ? null
-        : new TermsClause(column, Arrays.copyOf(termIds, count), range, disjunction);
+    TermIds ids = finder.apply(column.terms());
+    return ids.count() == 0 ? null : new TermsClause(column, ids, range);
   }
 
   @Override
   public long estimateCost(long maxCost) {
-    long postingCount = 0;
-    int rangeSize = range.endDoc() - range.startDoc();
-    long cost = 0;
-    while (cost < maxCost && postings.size() < termIds.length) {
-      postings.add(index.getPostings(termIds[postings.size()]));
-      postingCount += postings.getLast().docFreq();
-      // Assuming an even spread saves two searches through the postings of a clause that filters.
-      cost = postingCount * rangeSize / range.leaf().reader().maxDoc();
-    }
-    return cost;
+    return prefersScan() ? maxCost : estimateMatchCount(maxCost);
   }
 
   @Override
   public DocumentSource openSource(List<DocumentFilter> filters) throws IOException {
-    return termIds.length == 1 ? openCursor() : disjunction.openSource(filters);
+    if (ids.count() == 1) {
+      return openCursor(0);
+    }
+    return ids.count() <= MAX_CURSOR_COUNT && postingCount > ColumnValues.BATCH_SIZE
+        ? new WindowSource(openBits(), range)
+        : getUnion().openSource(filters);
   }
 
   @Override
   public DocumentFilter openFilter(long candidateCount) throws IOException {
-    if (column.type() == ColumnType.KEYWORD && !column.values().isDerived()) {
-      long[] ids = new long[termIds.length];
-      Arrays.setAll(ids, i -> termIds[i]);
-      return range.openValueFilter(column.name(), ValuePredicate.AnyOf.create(ids));
+    if (hasKeywordColumn()) {
+      return range.openValueFilter(column.name(), ids.toPredicate(range.budget()));
     }
-    return termIds.length == 1 ? openCursor() : disjunction.openFilter(candidateCount);
+    if (ids.count() > MAX_CURSOR_COUNT) {
+      return getUnion().openFilter(candidateCount);
+    }
+    return ids.count() == 1
+        ? openCursor(0)
+        : DocumentFilter.createUnion(
+            IntStream.range(0, ids.count()).<DocumentFilter>mapToObj(this::openCursor).toList());
   }
 
-  private PostingsCursor openCursor() {
+  @Override
+  public DocumentBits openBits() throws IOException {
+    if (prefersScan()) {
+      return range.openValueBits(column.name(), ids.toPredicate(range.budget()));
+    }
+    if (ids.count() > MAX_CURSOR_COUNT) {
+      return getUnion().openBits();
+    }
+    List<PostingsCursor> cursors =
+        IntStream.range(0, ids.count()).mapToObj(this::openCursor).toList();
+    return (from, to, words) -> {
+      for (PostingsCursor cursor : cursors) {
+        cursor.setBits(from, to, words);
+      }
+    };
+  }
+
+  private boolean hasKeywordColumn() {
+    return column.type() == ColumnType.KEYWORD && !column.values().isDerived();
+  }
+
+  /** A scan can stop early, whereas the postings of many terms are read in full. */
+  private boolean prefersScan() {
+    if (ids.count() <= MAX_CURSOR_COUNT || !hasKeywordColumn()) {
+      return false;
+    }
+    long matchCount = Math.max(1, estimateMatchCount(Long.MAX_VALUE));
+    double scannedShare = Math.min(1, (double) range.neededMatchCount() / (double) matchCount);
+    // A tail finds a term's postings by scanning the column.
+    return ColumnValues.isTail(range.leaf().reader())
+        || scannedShare * range.getSize()
+            < (double) COST_PER_TERM * ids.count() + 2.0 * (double) matchCount;
+  }
+
+  /**
+   * Assumes an even spread, which saves two searches through the postings of a clause that filters.
+   */
+  private long estimateMatchCount(long maxCount) {
+    double share = (double) range.getSize() / range.leaf().reader().maxDoc();
+    if (ids.count() > MAX_CURSOR_COUNT) {
+      InvertedIndex.Statistics statistics = index.getStatistics();
+      return (long) (share * ids.count() * statistics.sumDocFreq() / statistics.termCount());
+    }
+    while ((long) (share * (double) postingCount) < maxCount && postings.size() < ids.count()) {
+      postings.add(index.getPostings(ids.get(postings.size())));
+      postingCount += postings.getLast().docFreq();
+    }
+    return (long) (share * (double) postingCount);
+  }
+
+  private PostingsCursor openCursor(int position) {
     return new PostingsCursor(
-        postings.isEmpty() ? index.getPostings(termIds[0]) : postings.getFirst(), range);
+        position < postings.size() ? postings.get(position) : index.getPostings(ids.get(position)),
+        range);
+  }
+
+  private SegmentClause getUnion() throws IOException {
+    if (union == null) {
+      var builder = new DocumentSet.Builder(range, Float.NaN);
+      int[] docs = new int[2 * Long.SIZE];
+      int readCount = 0;
+      for (int position = 0; position < ids.count(); position++) {
+        PostingsCursor cursor = openCursor(position);
+        for (int count = 1; count > 0; ) {
+          if (++readCount % ColumnValues.BATCH_SIZE == 0) {
+            range.budget().checkDeadline();
+          }
+          count = cursor.readBatch(docs, docs.length);
+          builder.addDocuments(docs, count);
+        }
+      }
+      union = builder.buildUnordered().toClause();
+    }
+    return union;
   }
 }

@@ -5,8 +5,8 @@ import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.engine.column.ValueIndex;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.search.common.ColumnValues;
-import dev.convoy.index.search.query.ValueQuery;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.internal.hppc.IntArrayList;
@@ -32,13 +32,13 @@ final class ValueClause implements SegmentClause {
   }
 
   /** Returns null if no value of the segment can match. */
-  static @Nullable SegmentClause open(ValueQuery query, SegmentRange range) {
-    Column column = ColumnValues.findColumn(range.leaf().reader(), query.getField());
+  static @Nullable SegmentClause open(String field, ValuePredicate predicate, SegmentRange range) {
+    Column column = ColumnValues.findColumn(range.leaf().reader(), field);
     if (column == null) {
       return null;
     }
     ValueBounds bounds = column.bounds();
-    ValuePredicate predicate = query.getPredicate();
+
     return bounds == null || predicate.mayMatchBetween(bounds.minimum(), bounds.maximum())
         ? new ValueClause(column, predicate, range)
         : null;
@@ -49,6 +49,7 @@ final class ValueClause implements SegmentClause {
     if (column.valueIndex() == null) {
       return maxCost;
     }
+    leaves.clear();
     column.valueIndex().findLeaves(predicate, (int) (maxCost / COST_PER_LEAF), leaves);
     return (long) leaves.size() * COST_PER_LEAF;
   }
@@ -69,6 +70,15 @@ final class ValueClause implements SegmentClause {
   @Override
   public DocumentFilter openFilter(long candidateCount) {
     return range.openValueFilter(column.name(), predicate);
+  }
+
+  @Override
+  public DocumentBits openBits() throws IOException {
+    if (estimateCost(range.getSize()) >= range.getSize()) {
+      return range.openValueBits(column.name(), predicate);
+    }
+    List<DocumentFilter> filters = new ArrayList<>();
+    return new SourceBits(openSource(filters), filters);
   }
 
   /** Applies {@code filter} only to the candidates from leaves that match in part. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Lucene rewrites range and exists queries by segment statistics, which include deleted
  * documents. That can flatten an enclosing boolean query and change how its score is rounded.
  */
-public sealed class DeferredQuery extends Query permits ValueQuery {
+public sealed class DeferredQuery extends Query permits ExistsQuery, ValueQuery {
   private final String description;
   private final ShardResolver resolver;
 

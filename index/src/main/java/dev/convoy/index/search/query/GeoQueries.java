@@ -77,7 +77,11 @@ public final class GeoQueries {
     Query pointQuery =
         LatLonPoint.newDistanceQuery(name, center.latitude(), center.longitude(), meters);
     Rectangle box = Rectangle.fromPointDistance(center.latitude(), center.longitude(), meters);
-    var query = new DeferredQuery(name, _ -> chooseByLayout(name, box, pointQuery, docValuesQuery));
+    var query =
+        new ValueQuery(
+            name,
+            Circle.create(createBoxPredicate(box), center, meters),
+            chooseByLayout(name, box, pointQuery, docValuesQuery));
     return applyClauseOptions(type, clause, lookup, query);
   }
 

@@ -24,15 +24,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
-import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
@@ -48,6 +49,9 @@ import tools.jackson.databind.JsonNode;
 record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negation negation) {
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
+
+  /** An unpaired surrogate has no UTF-8 form. A long prefix exceeds Lucene's limit. */
+  private static final Pattern LITERAL_PREFIX = Pattern.compile("[^*?\\\\\\p{Cs}]{1,200}\\*");
 
   /** One end of a range. A null {@code text} is unbounded. */
   record Bound(@Nullable String text, boolean inclusive) {}
@@ -224,7 +228,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
         if (!pattern.equals("*") && !hasSelectedParentField(pattern, name)) {
           var _ = findSearchableField(name);
         }
-        builder.add(new DeferredQuery(name, _ -> _ -> new FieldExistsQuery(name)), Occur.SHOULD);
+        builder.add(new ExistsQuery(name), Occur.SHOULD);
       }
     }
     return new ConstantScoreQuery(builder.build());
@@ -251,6 +255,10 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
     }
     if (field.type() != FieldType.KEYWORD && field.type() != FieldType.TEXT) {
       throw Fields.createTypeError(field, "prefix, wildcard or case_insensitive");
+    }
+    if (!ignoreCase && LITERAL_PREFIX.matcher(pattern).matches()) {
+      return size.addQuery(
+          new PrefixQuery(new Term(name, pattern.substring(0, pattern.length() - 1))));
     }
     return size.addQuery(
         new AutomatonQuery(new Term(name, pattern), compileAutomaton(pattern, ignoreCase)));

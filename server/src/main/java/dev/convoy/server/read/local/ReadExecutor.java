@@ -1,7 +1,7 @@
 package dev.convoy.server.read.local;
 
-import dev.convoy.index.search.common.CountCache;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.server.runtime.HeapBudgets;
@@ -66,7 +66,15 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     executors.registerQueue("search-levels", scheduler::countWaitingTasks);
     resources =
         new SearchResources(
-            budgets.searches, new CountCache(budgets.searchCacheBytes), scheduler::checkPreemption);
+            budgets.searches,
+            new SearchCache(budgets.searchCacheBytes),
+            new SliceThreads(
+                NodeExecutors.CORE_COUNT,
+                scheduler,
+                executors.createCachedPool("search-slice"),
+                SliceThreads::readProcessCpuNanos,
+                System::nanoTime),
+            scheduler::checkPreemption);
   }
 
   /** Two token buckets of an I/O thread, each as the time at which it is no longer empty. */

@@ -5,14 +5,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Charges a long search for the memory tails that were flushed while it ran, since only its
- * snapshots keep them alive. Not thread-safe.
+ * snapshots keep them alive. The slices of the search call it concurrently.
  */
 final class RetiredTailCheck implements Runnable {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final ShardBatches shards;
   private final SearchBudget budget;
-  private long lastCheckNanos = System.nanoTime();
+  private volatile long lastCheckNanos = System.nanoTime();
   private long reservedBytes;
 
   RetiredTailCheck(ShardBatches shards, SearchBudget budget) {
@@ -23,13 +23,15 @@ final class RetiredTailCheck implements Runnable {
   @Override
   public void run() {
     if (System.nanoTime() - lastCheckNanos > INTERVAL_NANOS) {
-      lastCheckNanos = System.nanoTime();
-      long retiredBytes =
-          shards.getBatch().stream()
-              .mapToLong(shard -> shard.getSnapshot().getRetiredBytes())
-              .sum();
-      budget.reserveBytes(retiredBytes - reservedBytes);
-      reservedBytes = retiredBytes;
+      reserveRetiredBytes();
     }
+  }
+
+  private synchronized void reserveRetiredBytes() {
+    lastCheckNanos = System.nanoTime();
+    long retiredBytes =
+        shards.getBatch().stream().mapToLong(shard -> shard.getSnapshot().getRetiredBytes()).sum();
+    budget.reserveBytes(retiredBytes - reservedBytes);
+    reservedBytes = retiredBytes;
   }
 }

@@ -52,7 +52,8 @@ final class SearchScheduler implements Executor {
           new Level(FIRST_QUANTUM_NANOS),
           new Level(SECOND_QUANTUM_NANOS),
           new Level(Long.MAX_VALUE));
-  private int runningCount;
+  private volatile int runningCount;
+  private long finishedTaskNanos;
   private boolean isTimerSet;
 
   /** {@code running} is in order of arrival in the level. */
@@ -131,6 +132,22 @@ final class SearchScheduler implements Executor {
     }
   }
 
+  /** A task waits only while at least {@code levelCapacity} run. */
+  int countRunningTasks() {
+    return runningCount;
+  }
+
+  /** Returns the total time for which tasks have run so far. */
+  synchronized long getBusyNanos() {
+    long busyNanos = finishedTaskNanos;
+    for (Level level : levels) {
+      for (Task task : level.running) {
+        busyNanos += clock.getAsLong() - task.startNanos;
+      }
+    }
+    return busyNanos;
+  }
+
   synchronized int countWaitingTasks() {
     return levels.stream().mapToInt(level -> level.waiting.size()).sum();
   }
@@ -189,7 +206,8 @@ final class SearchScheduler implements Executor {
     List<Task> started;
     synchronized (this) {
       levels.get(task.level).running.remove(task);
-      runningCount--;
+      runningCount = runningCount - 1;
+      finishedTaskNanos += clock.getAsLong() - task.startNanos;
       started = rebalanceLevels();
     }
     Task next = started.isEmpty() ? null : started.removeLast();
@@ -228,7 +246,7 @@ final class SearchScheduler implements Executor {
         Task task = level.waiting.remove();
         task.startNanos = nowNanos;
         level.running.add(task);
-        runningCount++;
+        runningCount = runningCount + 1;
         started.add(task);
       }
       for (int index = 0; index < level.running.size(); index++) {

@@ -1,4 +1,4 @@
-package dev.convoy.index.search.aggregation;
+package dev.convoy.index.search.aggregator;
 
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteReader;
@@ -9,14 +9,14 @@ import java.math.BigDecimal;
  * A sum of finite doubles that is rounded once, at the end, so the order of additions is
  * irrelevant. The exact value is {@code high + low + remainder}.
  */
-final class ExactSum {
+public final class ExactSum {
   private double high;
   private double low;
 
   /** Non-zero only if the sum overflows a double or needs more than about 106 bits. */
   private BigDecimal remainder = BigDecimal.ZERO;
 
-  void add(double value) {
+  public void add(double value) {
     double newHigh = high + value;
     double highError = computeRoundingError(high, value, newHigh);
     double newLow = low + highError;
@@ -32,22 +32,38 @@ final class ExactSum {
     }
   }
 
-  double toDouble() {
+  void addAll(ExactSum other) {
+    add(other.high);
+    add(other.low);
+    remainder = remainder.add(other.remainder);
+  }
+
+  /** Adds {@code multiple * unit}, where {@code unit} is a power of two. */
+  void addMultiple(long multiple, double unit) {
+    long lowBits = multiple & 0xFFFF;
+    add((double) (multiple - lowBits) * unit);
+    add((double) lowBits * unit);
+  }
+
+  public double toDouble() {
     return remainder.signum() == 0
         ? high + low
         : remainder.add(new BigDecimal(high)).add(new BigDecimal(low)).doubleValue();
   }
 
-  void writeTo(ByteWriter output) {
+  public void writeTo(ByteWriter output) {
     Values.writeDouble(output, high);
     Values.writeDouble(output, low);
-    output.writeString(remainder.toString());
+    output.writeString(remainder.signum() == 0 ? "0" : remainder.toString());
   }
 
-  void mergeFrom(ByteReader input) {
+  public void mergeFrom(ByteReader input) {
     add(Values.readDouble(input));
     add(Values.readDouble(input));
-    remainder = remainder.add(new BigDecimal(input.readString()));
+    String text = input.readString();
+    if (!text.equals("0")) {
+      remainder = remainder.add(new BigDecimal(text));
+    }
   }
 
   /** Knuth's two-sum: returns {@code left + right - sum} exactly, unless the sum overflowed. */

@@ -1,0 +1,299 @@
+package dev.convoy.index.search.aggregator;
+
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.DocumentBatch;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.index.search.match.DocumentSet;
+import dev.convoy.model.ByteWriter;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects a {@link HashSample} per bucket. Where a segment has few terms per match, it first marks
+ * their ids in a bit set, and takes their hashes from the cache.
+ */
+public final class CardinalityAggregator implements Aggregator {
+  private static final int STATE_BYTES = 48;
+
+  /** Up to this many bits per match, marking is cheaper than adding each hash. */
+  private static final int MAX_BITS_PER_MATCH = 64;
+
+  /** Up to this many terms per match, all terms of a segment are hashed for the cache. */
+  private static final int MAX_TERMS_PER_MATCH = 4;
+
+  /** Up to this many samples, their capacity bounds the heap. */
+  private static final int MAX_BOUNDED_COUNT = 64;
+
+  private final Plan plan;
+  private final Scope scope;
+  private final BucketStates<HashSample> samples;
+
+  /** The marks of one segment are garbage before those of the next exist. */
+  private long reservedMarkBytes;
+
+  /** Finds the hashes of each segment's terms once for all slices. */
+  public static final class Plan implements Factory {
+    private final ValueSource source;
+    private final int capacity;
+    private final @Nullable UnaryOperator<Object> keyConverter;
+
+    /** By the ordinal of the leaf and the term id. */
+    private final long[] @Nullable [] termHashes;
+
+    private record CacheKey(Object segment, String field, FieldType type) {}
+
+    /** {@code keyConverter} gives a value the form that other mappings of the target hash. */
+    public Plan(
+        ValueSource source,
+        int capacity,
+        @Nullable UnaryOperator<Object> keyConverter,
+        ShardContext shard) {
+      this.source = source;
+      this.capacity = capacity;
+      this.keyConverter = keyConverter;
+      termHashes = new long[shard.listLeaves().size()][];
+      for (DocumentSet matches : shard.listMatches()) {
+        termHashes[matches.getLeaf().ord] = findTermHashes(matches, shard);
+      }
+    }
+
+    @Override
+    public Aggregator createAggregator(Scope scope) {
+      return new CardinalityAggregator(this, scope);
+    }
+
+    @Override
+    public boolean growsWithDocuments(int bucketCount, long documentCount) {
+      return bucketCount > MAX_BOUNDED_COUNT;
+    }
+
+    private long @Nullable [] findTermHashes(DocumentSet matches, ShardContext shard) {
+      Column column = source.findColumn(matches.getLeaf());
+      if (column == null || column.terms() == null || keyConverter != null) {
+        return null;
+      }
+      SearchBudget budget = shard.getBudget();
+      Object segment = ColumnValues.getCacheKey(matches.getLeaf().reader());
+      CacheKey key = segment == null ? null : new CacheKey(segment, source.field(), source.type());
+      long[] hashes =
+          key == null ? null : budget.getCache().findValue(shard.getShardId(), key, long[].class);
+      int termCount = column.terms().getStatistics().termCount();
+      long byteCount = (long) Long.BYTES * termCount;
+      if (hashes != null
+          || termCount / (key == null ? 1 : MAX_TERMS_PER_MATCH) > matches.getCount()
+          || byteCount > budget.getLimitBytes() / Long.SIZE) {
+        return hashes;
+      }
+      budget.reserveBytes(byteCount);
+      hashes = new long[termCount];
+      LongUnaryOperator hasher = openHasher(matches.getLeaf());
+      for (int id = 0; id < termCount; id++) {
+        if (id % (4 * ColumnValues.BATCH_SIZE) == 0) {
+          budget.checkDeadline();
+        }
+        hashes[id] = hasher.applyAsLong(id);
+      }
+      if (key != null) {
+        budget.getCache().putValue(shard.getShardId(), key, hashes, byteCount);
+      }
+      return hashes;
+    }
+
+    private LongUnaryOperator openHasher(LeafReaderContext leaf) {
+      Column column = source.findColumn(leaf);
+      InvertedIndex.TermReader terms =
+          column == null || column.terms() == null ? null : column.terms().openTermReader();
+      var buffer = new ByteWriter(Long.SIZE);
+      return value -> {
+        Object key =
+            source.type().isStoredAsTerm()
+                ? Values.decodeTerm(
+                    source.type(),
+                    terms == null || value == ValueSource.MISSING_TERM_ID
+                        ? Objects.requireNonNull(source.missingTerm())
+                        : Values.decodeUtf8(terms.readTerm((int) value)))
+                : Values.decodeKey(source.type(), value);
+        return HashSample.computeHash(keyConverter == null ? key : keyConverter.apply(key), buffer);
+      };
+    }
+  }
+
+  private CardinalityAggregator(Plan plan, Scope scope) {
+    this.plan = plan;
+    this.scope = scope;
+    this.samples =
+        new BucketStates<>(() -> new HashSample(plan.capacity), STATE_BYTES, scope.budget());
+  }
+
+  @Override
+  public void growTo(int bucketCount) {
+    samples.growTo(bucketCount);
+  }
+
+  @Override
+  public SegmentCollector openSegment(DocumentSet matches) {
+    LeafReaderContext leaf = matches.getLeaf();
+    ColumnValues column = plan.source.openColumn(leaf, scope.budget());
+    long[] termHashes = plan.termHashes[leaf.ord];
+    LongUnaryOperator computed = plan.openHasher(leaf);
+    LongUnaryOperator hasher =
+        termHashes == null
+            ? computed
+            : id -> id < 0 ? computed.applyAsLong(id) : termHashes[(int) id];
+    ValueSource.Bounds bounds = plan.source.findBounds(leaf);
+    long span = bounds.maximum() - bounds.minimum();
+    long maxBitCount = Math.min(Integer.MAX_VALUE, (long) MAX_BITS_PER_MATCH * matches.getCount());
+    if (!bounds.isEmpty() && span >= 0 && span < maxBitCount / scope.bucketCount() - Long.SIZE) {
+      return new Marker(column, bounds.minimum(), (int) span + 1, hasher);
+    }
+    LongUnaryOperator cached = termHashes == null ? new HashCache(hasher) : hasher;
+    return batch -> {
+      int valueCount = column.readBatch(batch);
+      long[] values = column.getValues();
+      int[] rows = column.getRows();
+      for (int i = 0; i < valueCount; i++) {
+        samples
+            .getState(batch.getBucket(rows[i]))
+            .addHash(cached.applyAsLong(values[i]), scope.budget());
+      }
+    };
+  }
+
+  @Override
+  public boolean tryCollectSegment(LeafReaderContext leaf) {
+    long[] termHashes = plan.termHashes[leaf.ord];
+    // A tail's terms may include those of later documents.
+    if (termHashes == null || plan.source.hasMissingValue() || ColumnValues.isTail(leaf.reader())) {
+      return false;
+    }
+    samples.getState(0).expectDuplicates();
+    samples.getState(0).addHashes(termHashes, termHashes.length, scope.budget());
+    return true;
+  }
+
+  @Override
+  public void mergeSlice(Aggregator slice, int[] buckets) {
+    samples.mergeSlice(
+        ((CardinalityAggregator) slice).samples,
+        buckets,
+        (own, other) -> own.addAll(other, scope.budget()));
+  }
+
+  @Override
+  public double getMetric(int bucket, MetricPath path) {
+    return samples.getState(bucket).estimateCount();
+  }
+
+  @Override
+  public void writeTo(int bucket, ByteWriter output) {
+    samples.getState(bucket).writeTo(output);
+  }
+
+  /** Marks each bucket's values, and hashes them once at the end of the segment. */
+  private final class Marker implements SegmentCollector {
+    private final ColumnValues column;
+    private final long minimum;
+    private final int wordCount;
+    private final LongUnaryOperator hasher;
+    private final long[] words;
+
+    Marker(ColumnValues column, long minimum, int valueCount, LongUnaryOperator hasher) {
+      this.column = column;
+      this.minimum = minimum;
+      this.wordCount = Math.ceilDiv(valueCount, Long.SIZE);
+      this.hasher = hasher;
+      long byteCount = (long) Long.BYTES * wordCount * scope.bucketCount();
+      scope.budget().reserveBytes(Math.max(0, byteCount - reservedMarkBytes));
+      reservedMarkBytes = Math.max(byteCount, reservedMarkBytes);
+      words = new long[wordCount * scope.bucketCount()];
+    }
+
+    @Override
+    public void collectBatch(DocumentBatch batch) {
+      int valueCount = column.readBatch(batch);
+      long[] values = column.getValues();
+      long[] marks = words;
+      int first = (int) minimum;
+      if (batch.getCommonBucket() != DocumentBatch.MIXED) {
+        int offset = batch.getCommonBucket() * wordCount;
+        for (int i = 0; i < valueCount; i++) {
+          int bit = (int) values[i] - first;
+          marks[offset + (bit >>> 6)] |= 1L << bit;
+        }
+        return;
+      }
+      int[] rows = column.getRows();
+      int[] buckets = batch.getBuckets();
+      for (int i = 0; i < valueCount; i++) {
+        int bit = (int) values[i] - first;
+        marks[buckets[rows[i]] * wordCount + (bit >>> 6)] |= 1L << bit;
+      }
+    }
+
+    @Override
+    public void finishSegment() {
+      long[] hashes = new long[Math.min(ColumnValues.BATCH_SIZE, Long.SIZE * wordCount)];
+      for (int bucket = 0; bucket < scope.bucketCount(); bucket++) {
+        boolean isFirstBatch = true;
+        for (int word = 0; word < wordCount; ) {
+          int count = 0;
+          for (; word < wordCount && count <= hashes.length - Long.SIZE; word++) {
+            for (long bits = words[bucket * wordCount + word]; bits != 0; bits &= bits - 1) {
+              hashes[count++] =
+                  hasher.applyAsLong(minimum + (word << 6) + Long.numberOfTrailingZeros(bits));
+            }
+          }
+          if (count > 0) {
+            HashSample sample = samples.getState(bucket);
+            if (isFirstBatch) {
+              sample.expectDuplicates();
+            }
+            sample.addHashes(hashes, count, scope.budget());
+            isFirstBatch = false;
+          }
+          if (count > ColumnValues.BATCH_SIZE / 2) {
+            scope.budget().checkDeadline();
+          }
+        }
+      }
+    }
+  }
+
+  /** A direct-mapped cache of hashes that grows on misses. */
+  private static final class HashCache implements LongUnaryOperator {
+    private static final int MAX_SLOT_COUNT = 1 << 16;
+
+    private final LongUnaryOperator hasher;
+
+    /** A value and its hash per slot. A hash of 0 marks an empty one. */
+    private long[] slots = new long[2 * 64];
+
+    private int missCount;
+
+    HashCache(LongUnaryOperator hasher) {
+      this.hasher = hasher;
+    }
+
+    @Override
+    public long applyAsLong(long value) {
+      int index = 2 * (Long.hashCode(value) & (slots.length / 2 - 1));
+      if (slots[index] == value && slots[index + 1] != 0) {
+        return slots[index + 1];
+      }
+      long hash = hasher.applyAsLong(value);
+      slots[index] = value;
+      slots[index + 1] = hash;
+      if (++missCount > slots.length / 2 && slots.length < 2 * MAX_SLOT_COUNT) {
+        slots = new long[Math.min(8 * slots.length, 2 * MAX_SLOT_COUNT)];
+      }
+      return hash;
+    }
+  }
+}

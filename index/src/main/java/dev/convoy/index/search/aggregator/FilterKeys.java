@@ -1,0 +1,84 @@
+package dev.convoy.index.search.aggregator;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.index.search.match.DocumentSet;
+import dev.convoy.index.search.match.MatchPlan;
+import dev.convoy.index.search.query.QueryCompiler;
+import dev.convoy.index.search.query.QuerySize;
+import dev.convoy.index.search.query.TimeBoundedQuery;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** One key per query: its index. A document has the keys of all queries that it matches. */
+public final class FilterKeys implements KeySource {
+  /** By the ordinal of the leaf, then by query. Null stands for no matches. */
+  private final @Nullable DocumentSet[][] matches;
+
+  private final int queryCount;
+
+  /** Evaluates each of {@code queries} on the shard's matches. */
+  public FilterKeys(List<JsonNode> queries, long nowMillis, ShardContext shard) throws IOException {
+    queryCount = queries.size();
+    matches = new DocumentSet[shard.listLeaves().size()][queryCount];
+    for (int index = 0; index < queryCount; index++) {
+      var size = new QuerySize();
+      Query query = QueryCompiler.compile(queries.get(index), shard.getLookup(), nowMillis, size);
+      shard.getBudget().reserveBytes(size.getByteCount());
+      var plan = new MatchPlan(TimeBoundedQuery.split(query), false);
+      for (DocumentSet candidates : shard.listMatches()) {
+        shard.getBudget().checkDeadline();
+        matches[candidates.getLeaf().ord][index] =
+            plan.filterDocuments(shard.getSearcher(), candidates, shard.getBudget());
+      }
+    }
+  }
+
+  @Override
+  public long getMinKey() {
+    return 0;
+  }
+
+  @Override
+  public long getMaxKey() {
+    return queryCount - 1;
+  }
+
+  @Override
+  public Reader openSegment(LeafReaderContext leaf, SearchBudget budget) {
+    @Nullable DocumentSet[] sets = matches[leaf.ord];
+    return (batch, keys) -> {
+      int[] docs = batch.getDocs();
+      keys.clear();
+      for (int row = 0; row < batch.getCount(); row++) {
+        for (int index = 0; index < sets.length; index++) {
+          DocumentSet set = sets[index];
+          if (set != null && set.contains(docs[row])) {
+            keys.addKey(row, index, budget);
+          }
+        }
+      }
+    };
+  }
+
+  @Override
+  public boolean tryCountSegment(LeafReaderContext leaf, CountVisitor visitor) {
+    for (int index = 0; index < queryCount; index++) {
+      DocumentSet set = matches[leaf.ord][index];
+      if (set != null && set.getCount() > 0) {
+        visitor.visitCount(index, set.getCount());
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void writeKey(long key, ByteWriter output) {
+    Values.write(output, key);
+  }
+}

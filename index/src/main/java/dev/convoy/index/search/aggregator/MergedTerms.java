@@ -1,0 +1,192 @@
+package dev.convoy.index.search.aggregator;
+
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchCache;
+import dev.convoy.index.search.match.DocumentSet;
+import dev.convoy.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.search.CollectionTerminatedException;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The terms of one field in several segments, in order, with the ordinal of each segment's ids. It
+ * has a copy of the terms, so it stays valid when segments are added or merged away. Thread-safe.
+ *
+ * <p>A search resolves the terms of other segments by itself. Once searches have spent about as
+ * much on that as a new merge costs, one of them replaces the cached instance.
+ */
+final class MergedTerms {
+  private static final MergedTerms EMPTY = new MergedTerms(new byte[0], new int[1], Map.of(), 0);
+
+  /** After a merge that did not fit the cache, the next attempt waits this many times as long. */
+  private static final int OVERSIZE_PENALTY = 16;
+
+  private final byte[] bytes;
+  private final int[] offsets;
+  private final Map<Object, int[]> ordinalsBySegment;
+
+  /** The number of terms that searches have resolved in segments that this instance lacks. */
+  private final AtomicLong resolvedCount;
+
+  private record CacheKey(String field) {}
+
+  private MergedTerms(
+      byte[] bytes, int[] offsets, Map<Object, int[]> ordinalsBySegment, long resolvedCount) {
+    this.bytes = bytes;
+    this.offsets = offsets;
+    this.ordinalsBySegment = ordinalsBySegment;
+    this.resolvedCount = new AtomicLong(resolvedCount);
+  }
+
+  /** Returns the cached terms, which may lack any of the segments, or new ones of all segments. */
+  static MergedTerms getOrMerge(ValueSource source, ShardContext shard) {
+    SearchCache cache = shard.getBudget().getCache();
+    var key = new CacheKey(source.field());
+    MergedTerms cached = cache.findValue(shard.getShardId(), key, MergedTerms.class);
+    MergedTerms terms = cached == null ? EMPTY.copyWithCount(0) : cached;
+    long unresolvedCount = 0;
+    for (DocumentSet matches : shard.listMatches()) {
+      if (terms.findOrdinals(matches.getLeaf()) == null) {
+        unresolvedCount += Math.min(matches.getCount(), countTerms(source, matches.getLeaf()));
+      }
+    }
+    long mergeCost = 0;
+    for (LeafReaderContext leaf :
+        unresolvedCount == 0 ? List.<LeafReaderContext>of() : shard.listLeaves()) {
+      mergeCost += countTerms(source, leaf);
+    }
+    long spentCount = terms.resolvedCount.addAndGet(unresolvedCount);
+    // Of concurrent searches, one merges.
+    if (unresolvedCount > 0
+        && 2 * spentCount >= mergeCost
+        && terms.resolvedCount.compareAndSet(spentCount, -mergeCost)) {
+      MergedTerms merged =
+          Integer.BYTES * mergeCost > cache.getMaxEntryBytes() ? null : tryMerge(source, shard);
+      terms = merged == null ? terms.copyWithCount(-OVERSIZE_PENALTY * mergeCost) : merged;
+    }
+    if (!terms.equals(cached)) {
+      cache.putValue(shard.getShardId(), key, terms, terms.estimateHeapBytes());
+    }
+    return terms;
+  }
+
+  int getCount() {
+    return offsets.length - 1;
+  }
+
+  /** Returns the ordinal of each term id of a segment, or null if the segment was not merged. */
+  int @Nullable [] findOrdinals(LeafReaderContext leaf) {
+    Object segment = ColumnValues.getCacheKey(leaf.reader());
+    return segment == null ? null : ordinalsBySegment.get(segment);
+  }
+
+  BytesRef readTerm(int ordinal) {
+    return new BytesRef(bytes, offsets[ordinal], offsets[ordinal + 1] - offsets[ordinal]);
+  }
+
+  /** Returns the number of terms below {@code term}, which is known to be at least {@code from}. */
+  int countBelow(BytesRef term, int from) {
+    int low = from;
+    int high = from;
+    for (int step = 1; high < getCount() && isBelow(high, term); step <<= 1) {
+      low = high + 1;
+      high = (int) Math.min((long) high + step, getCount());
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (isBelow(middle, term)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private boolean isBelow(int ordinal, BytesRef term) {
+    return Arrays.compareUnsigned(
+            bytes,
+            offsets[ordinal],
+            offsets[ordinal + 1],
+            term.bytes,
+            term.offset,
+            term.offset + term.length)
+        < 0;
+  }
+
+  private MergedTerms copyWithCount(long count) {
+    return new MergedTerms(bytes, offsets, ordinalsBySegment, count);
+  }
+
+  private long estimateHeapBytes() {
+    long count = offsets.length;
+    for (int[] ordinals : ordinalsBySegment.values()) {
+      count += ordinals.length + 16L;
+    }
+    return bytes.length + Integer.BYTES * count;
+  }
+
+  /** Returns 0 for a tail, which is never merged. */
+  private static int countTerms(ValueSource source, LeafReaderContext leaf) {
+    Column column = ColumnValues.isTail(leaf.reader()) ? null : source.findColumn(leaf);
+    return column == null ? 0 : Objects.requireNonNull(column.terms()).getStatistics().termCount();
+  }
+
+  /** Returns null if the result is too large for the cache. */
+  private static @Nullable MergedTerms tryMerge(ValueSource source, ShardContext shard) {
+    SearchBudget budget = shard.getBudget();
+    List<TermMerge.Input> inputs = new ArrayList<>();
+    List<int[]> ordinals = new ArrayList<>();
+    Map<Object, int[]> ordinalsBySegment = new HashMap<>();
+    long freeBytes = budget.getCache().getMaxEntryBytes();
+    for (LeafReaderContext leaf : shard.listLeaves()) {
+      int termCount = countTerms(source, leaf);
+      if (termCount > 0) {
+        InvertedIndex index =
+            Objects.requireNonNull(Objects.requireNonNull(source.findColumn(leaf)).terms());
+        budget.reserveBytes((long) Integer.BYTES * termCount);
+        freeBytes -= (long) Integer.BYTES * termCount;
+        inputs.add(new TermMerge.Input(index.openTermReader(), id -> id, termCount));
+        ordinals.add(new int[termCount]);
+        ordinalsBySegment.put(ColumnValues.getCacheKey(leaf.reader()), ordinals.getLast());
+      }
+    }
+    long maxBytes = freeBytes;
+    var bytes = new ByteWriter(256);
+    var offsets = IntArrayList.from(0);
+    try {
+      TermMerge.mergeTerms(
+          inputs,
+          budget,
+          (term, input, id) -> {
+            if (term != null) {
+              int capacity = bytes.array().length;
+              bytes.writeBytes(term.bytes, term.offset, term.length);
+              offsets.add(bytes.length());
+              if (bytes.array().length > capacity) {
+                budget.reserveBytes(2L * (bytes.array().length - capacity));
+              }
+              if (bytes.length() + (long) Integer.BYTES * offsets.size() > maxBytes) {
+                throw new CollectionTerminatedException();
+              }
+            }
+            ordinals.get(input)[id] = offsets.size() - 2;
+          });
+    } catch (CollectionTerminatedException _) {
+      return null;
+    }
+    return new MergedTerms(bytes.toByteArray(), offsets.toArray(), ordinalsBySegment, 0);
+  }
+}

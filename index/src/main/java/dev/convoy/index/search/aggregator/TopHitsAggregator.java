@@ -1,0 +1,101 @@
+package dev.convoy.index.search.aggregator;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.hit.Highlighter;
+import dev.convoy.index.search.hit.HitPlan;
+import dev.convoy.index.search.hit.HitQueue;
+import dev.convoy.index.search.hit.HitRanks;
+import dev.convoy.index.search.hit.HitRequest;
+import dev.convoy.index.search.match.DocumentSet;
+import dev.convoy.index.search.query.SnapshotSearcher;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.LongsRef;
+
+/** Keeps the best hits of each bucket. A document's rank rejects most without creating a hit. */
+public final class TopHitsAggregator implements Aggregator {
+  private static final int STATE_BYTES = 160;
+
+  private final Plan plan;
+  private final SearchBudget budget;
+  private final BucketStates<HitQueue> queues;
+  private int[] matchCounts = IntsRef.EMPTY_INTS;
+
+  /** No document of a bucket with this rank or a higher one can enter its queue. */
+  private long[] rejectedRanks = LongsRef.EMPTY_LONGS;
+
+  /** Creates the aggregators of one request. */
+  public record Plan(HitRequest request, HitPlan hits, SnapshotSearcher searcher)
+      implements Factory {
+    @Override
+    public Aggregator createAggregator(Scope scope) {
+      return new TopHitsAggregator(this, scope.budget());
+    }
+  }
+
+  private TopHitsAggregator(Plan plan, SearchBudget budget) {
+    this.plan = plan;
+    this.budget = budget;
+    this.queues = new BucketStates<>(() -> new HitQueue(plan.request), STATE_BYTES, budget);
+  }
+
+  @Override
+  public void growTo(int bucketCount) {
+    queues.growTo(bucketCount);
+    int previousLength = matchCounts.length;
+    if (bucketCount > previousLength) {
+      int capacity = Math.max(bucketCount, previousLength + previousLength / 2);
+      budget.reserveBytes((long) (Integer.BYTES + Long.BYTES) * (capacity - previousLength));
+      matchCounts = Arrays.copyOf(matchCounts, capacity);
+      rejectedRanks = Arrays.copyOf(rejectedRanks, capacity);
+      Arrays.fill(rejectedRanks, previousLength, capacity, HitRanks.NO_REJECTION);
+    }
+  }
+
+  @Override
+  public SegmentCollector openSegment(DocumentSet matches) throws IOException {
+    LeafReader reader = matches.getLeaf().reader();
+    HitPlan.SegmentCollector hits = plan.hits.openSegment(plan.searcher, reader, matches, budget);
+    HitRanks ranks = hits.getRanks();
+    if (!ranks.isShardWide()) {
+      Arrays.fill(rejectedRanks, HitRanks.NO_REJECTION);
+    }
+    return batch -> {
+      long[] batchRanks = ranks.readRanks(batch);
+      int[] docs = batch.getDocs();
+      for (int row = 0; row < batch.getCount(); row++) {
+        int bucket = batch.getBucket(row);
+        if (matchCounts[bucket]++ < plan.request.getWindowSize()) {
+          budget.reserveBytes(HitQueue.HIT_BYTES);
+        }
+        if (batchRanks[row] < rejectedRanks[bucket]
+            && !hits.collect(docs[row], queues.getState(bucket))) {
+          rejectedRanks[bucket] = HitRanks.rejectRank(batchRanks[row], rejectedRanks[bucket]);
+        }
+      }
+    };
+  }
+
+  @Override
+  public void mergeSlice(Aggregator slice, int[] buckets) {
+    var other = (TopHitsAggregator) slice;
+    queues.mergeSlice(other.queues, buckets, (own, added) -> own.addAll(added.toTopHits()));
+    for (int bucket = 0; bucket < buckets.length; bucket++) {
+      if (buckets[bucket] >= 0) {
+        matchCounts[buckets[bucket]] += other.matchCounts[bucket];
+      }
+    }
+  }
+
+  @Override
+  public void writeTo(int bucket, ByteWriter output) {
+    output.writeVarLong(matchCounts[bucket]);
+    queues
+        .getState(bucket)
+        .fetchDocuments(_ -> plan.searcher.getSnapshot(), _ -> Highlighter.NONE, budget)
+        .writeTo(output);
+  }
+}

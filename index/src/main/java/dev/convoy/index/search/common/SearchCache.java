@@ -1,0 +1,63 @@
+package dev.convoy.index.search.common;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.convoy.model.ShardId;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the searches of one node derive from shards and reuse, within one heap limit. A key includes
+ * everything that its value depends on, so no entry becomes wrong. Thread-safe.
+ */
+public final class SearchCache {
+  private static final int ENTRY_OVERHEAD_BYTES = 192;
+
+  /** Bounds how long an entry outlives {@link #removeShard} if a running search adds it later. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(30);
+
+  private final Cache<Key, Entry> entries;
+  private final long maxEntryBytes;
+
+  private record Key(ShardId shardId, Object name) {}
+
+  private record Entry(Object value, int heapBytes) {}
+
+  public SearchCache(long heapBytes) {
+    maxEntryBytes = Math.min(heapBytes / 3, Integer.MAX_VALUE / 2);
+    entries =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterAccess(MAX_IDLE_TIME)
+            .maximumWeight(heapBytes)
+            .<Key, Entry>weigher((_, entry) -> entry.heapBytes)
+            .build();
+  }
+
+  /** Returns the size above which {@link #putValue} ignores a value. */
+  public long getMaxEntryBytes() {
+    return maxEntryBytes;
+  }
+
+  public <T> @Nullable T findValue(ShardId shardId, Object name, Class<T> type) {
+    Entry entry = entries.getIfPresent(new Key(shardId, name));
+    return entry == null ? null : type.cast(entry.value);
+  }
+
+  /** {@code heapBytes} covers {@code name} and {@code value}. Neither may reference a segment. */
+  public void putValue(ShardId shardId, Object name, Object value, long heapBytes) {
+    if (heapBytes <= maxEntryBytes) {
+      entries.put(new Key(shardId, name), new Entry(value, ENTRY_OVERHEAD_BYTES + (int) heapBytes));
+    }
+  }
+
+  /** Drops the entries of a shard, which may hold values of erased documents. */
+  public void removeShard(ShardId shardId) {
+    entries.asMap().keySet().removeIf(key -> key.shardId.equals(shardId));
+  }
+
+  public long getUsedBytes() {
+    entries.cleanUp();
+    return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+}

@@ -1,0 +1,136 @@
+package dev.convoy.index.search.match;
+
+import dev.convoy.index.search.common.ColumnValues;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Requires all of its clauses. Without any, it matches every document. */
+final class ConjunctionClause implements SegmentClause {
+  /** With this few candidates, filtering them is cheaper than estimating another clause's cost. */
+  private static final int NEGLIGIBLE_COST = 256;
+
+  /** Filtering one candidate costs about as much as finding the bits of this many documents. */
+  private static final int FILTER_COST = 5;
+
+  private final List<SegmentClause> clauses;
+  private final SegmentRange range;
+
+  /** The cost of the first clause, or more than the range's size if every clause has to scan. */
+  private long leadCost = -1;
+
+  /** Takes over {@code clauses}. */
+  ConjunctionClause(List<SegmentClause> clauses, SegmentRange range) {
+    this.clauses = clauses;
+    this.range = range;
+  }
+
+  boolean matchesAll() {
+    return clauses.isEmpty();
+  }
+
+  @Override
+  public long estimateCost(long maxCost) throws IOException {
+    if (leadCost < 0) {
+      leadCost = range.getSize() + 1L;
+      int leadIndex = 0;
+      for (int index = 0; index < clauses.size(); index++) {
+        long cost =
+            leadCost <= NEGLIGIBLE_COST ? leadCost : clauses.get(index).estimateCost(leadCost);
+        if (cost < leadCost) {
+          leadCost = cost;
+          leadIndex = index;
+        }
+      }
+      if (leadIndex > 0) {
+        clauses.addFirst(clauses.remove(leadIndex));
+      }
+    }
+    return leadCost;
+  }
+
+  /** Unlike other clauses, this one needs no estimate first. */
+  @Override
+  public DocumentSource openSource(List<DocumentFilter> filters) throws IOException {
+    long cost = estimateCost(Long.MAX_VALUE);
+    boolean hasLead = cost <= range.getSize();
+    boolean isDense = !hasLead || (clauses.size() > 1 && cost * FILTER_COST > range.getSize());
+    if (isDense && !clauses.isEmpty() && range.getSize() > NEGLIGIBLE_COST) {
+      return new WindowSource(openBits(), range);
+    }
+    DocumentSource source = hasLead ? clauses.getFirst().openSource(filters) : range.openSource();
+    for (int index = hasLead ? 1 : 0; index < clauses.size(); index++) {
+      filters.add(clauses.get(index).openFilter(cost));
+    }
+    return source;
+  }
+
+  @Override
+  public DocumentFilter openFilter(long candidateCount) throws IOException {
+    List<DocumentFilter> filters = new ArrayList<>();
+    for (SegmentClause clause : clauses) {
+      filters.add(clause.openFilter(candidateCount));
+    }
+    return (docs, count) -> DocumentFilter.applyAll(filters, docs, count);
+  }
+
+  @Override
+  public DocumentBits openBits() throws IOException {
+    if (clauses.size() < 2) {
+      return clauses.isEmpty() ? Words::setRange : clauses.getFirst().openBits();
+    }
+    var _ = estimateCost(Long.MAX_VALUE);
+    return new Intersection();
+  }
+
+  /** Chooses between the bits and the filter of a clause by the density of each window. */
+  private final class Intersection implements DocumentBits {
+    private final @Nullable DocumentBits[] bits = new DocumentBits[clauses.size()];
+    private final @Nullable DocumentFilter[] filters = new DocumentFilter[clauses.size()];
+    private final long[] matches = Words.createWindow();
+    private final long[] clauseWords = Words.createWindow();
+    private final int[] docs = new int[ColumnValues.BATCH_SIZE];
+
+    @Override
+    public void setBits(int from, int to, long[] words) throws IOException {
+      int wordCount = Words.countWords(from, to);
+      Arrays.fill(matches, 0, wordCount, 0);
+      getBits(0).setBits(from, to, matches);
+      for (int index = 1; index < clauses.size(); index++) {
+        int count = Words.countBits(matches, 0, wordCount);
+        if (count * FILTER_COST > to - from) {
+          Arrays.fill(clauseWords, 0, wordCount, 0);
+          getBits(index).setBits(from, to, clauseWords);
+          for (int word = 0; word < wordCount; word++) {
+            matches[word] &= clauseWords[word];
+          }
+        } else if (count > 0) {
+          Words.applyFilter(getFilter(index), Words.getBase(from), matches, wordCount, docs);
+        }
+      }
+      for (int word = 0; word < wordCount; word++) {
+        words[word] |= matches[word];
+      }
+    }
+
+    private DocumentBits getBits(int index) throws IOException {
+      DocumentBits opened = bits[index];
+      if (opened == null) {
+        opened = clauses.get(index).openBits();
+        bits[index] = opened;
+      }
+      return opened;
+    }
+
+    private DocumentFilter getFilter(int index) throws IOException {
+      DocumentFilter opened = filters[index];
+      if (opened == null) {
+        opened = clauses.get(index).openFilter(Math.min(leadCost, range.getSize() / FILTER_COST));
+        filters[index] = opened;
+      }
+      return opened;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.convoy.index.search.match;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
+
+/**
+ * Reads {@link DocumentBits} over a range. Windows start small, because many searches stop early.
+ */
+final class WindowSource implements DocumentSource {
+  private static final int FIRST_WINDOW_SIZE = 1_024;
+
+  private DocumentBits bits;
+  private final SegmentRange range;
+  private final long[] words = Words.createWindow();
+  private int windowSize = FIRST_WINDOW_SIZE;
+  private int windowEnd;
+  private int base;
+  private int wordCount;
+  private int nextWord;
+
+  WindowSource(DocumentBits bits, SegmentRange range) {
+    this.bits = bits;
+    this.range = range;
+    this.windowEnd = range.startDoc();
+  }
+
+  /** Must precede the first read. */
+  void wrapBits(UnaryOperator<DocumentBits> wrapper) {
+    bits = wrapper.apply(bits);
+  }
+
+  /** {@code maxCount} must be at least 64. */
+  @Override
+  public int readBatch(int[] docs, int maxCount) throws IOException {
+    int count = 0;
+    while (count == 0 && (nextWord < wordCount || loadWindow())) {
+      for (;
+          nextWord < wordCount && count + Long.bitCount(words[nextWord]) <= maxCount;
+          nextWord++) {
+        count = Words.appendDocuments(words[nextWord], base + (nextWord << 6), docs, count);
+      }
+    }
+    return count;
+  }
+
+  /** Counts the unread documents, and may stop once the count exceeds {@code limit}. */
+  int countDocuments(long limit) throws IOException {
+    int count = 0;
+    do {
+      count += Words.countBits(words, nextWord, wordCount);
+      nextWord = wordCount;
+    } while (count <= limit && loadWindow());
+    return count;
+  }
+
+  /** Adds the unread documents to {@code target}. */
+  void copyTo(DocumentSet.Builder target) throws IOException {
+    do {
+      target.addWords(base, words, nextWord, wordCount);
+      nextWord = wordCount;
+    } while (loadWindow());
+  }
+
+  /** Returns the number of documents in the windows so far. */
+  int getTestedCount() {
+    return windowEnd - range.startDoc();
+  }
+
+  private boolean loadWindow() throws IOException {
+    int from = windowEnd;
+    if (from == range.endDoc()) {
+      return false;
+    }
+    if (windowSize == DocumentBits.MAX_WINDOW_SIZE) {
+      range.budget().checkDeadline();
+    }
+    windowEnd = (int) Math.min(range.endDoc(), (long) (from & -FIRST_WINDOW_SIZE) + windowSize);
+    windowSize = Math.min(2 * windowSize, DocumentBits.MAX_WINDOW_SIZE);
+    base = Words.getBase(from);
+    wordCount = Words.countWords(from, windowEnd);
+    nextWord = 0;
+    Arrays.fill(words, 0, wordCount, 0);
+    bits.setBits(from, windowEnd, words);
+    return true;
+  }
+}
