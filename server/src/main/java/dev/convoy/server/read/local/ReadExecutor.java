@@ -4,10 +4,11 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.server.runtime.CoarseTimer;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
-import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -39,9 +40,9 @@ public final class ReadExecutor implements Executor, AutoCloseable {
   private static final long MAX_PENALIZED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final ThreadLocal<InlineCredit> inlineCredit = ThreadLocal.withInitial(InlineCredit::new);
-  private final HashedWheelTimer coarseTimer =
-      new HashedWheelTimer(
-          NodeExecutors.createThreadFactory("search-timer"), 10, TimeUnit.MILLISECONDS);
+  private final CoarseTimer coarseTimer =
+      new CoarseTimer(
+          NodeExecutors.createThreadFactory("search-timer"), this::execute, Duration.ofSeconds(2));
   private final Semaphore permits = new Semaphore(MAX_ACTIVE_READS);
 
   private final ForkJoinPool pool;
@@ -200,7 +201,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
 
   /** For a task that is usually cancelled: it runs up to 10 ms late, but no thread is woken now. */
   public Timeout scheduleCoarsely(Runnable task, long delayNanos) {
-    return coarseTimer.newTimeout(_ -> scheduler.execute(task), delayNanos, TimeUnit.NANOSECONDS);
+    return coarseTimer.scheduleTask(task, delayNanos);
   }
 
   public Future<?> schedule(Runnable task, long delayNanos) {
@@ -209,7 +210,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
 
   @Override
   public void close() {
-    coarseTimer.stop();
+    coarseTimer.close();
     // An interrupt would close the file channels that a search shares with the shard's writer.
 
     pool.shutdown();
