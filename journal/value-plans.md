@@ -15,7 +15,7 @@ directly: constant bytes, plus digits that are formatted eight at a time in one 
 |---|---|
 | One plan per shard, or shared | Shared through a weak cache, so that 400 shards use the same few hundred plans and those stay in the CPU cache |
 | The key | The prototype's had the mapping, which kept every version of a dynamic mapping alive. The key now has only the field's ordinal and class |
-| The bound | One plan per 128 KB of heap. Beyond that a template takes the general path until its dictionary is loaded again |
+| The bound | 4,096 plans per process. Beyond that a template takes the general path until its dictionary is loaded again |
 | Correctness | `ValuePlanTest` compares random templates with `ValueConverter` and Lucene's analyzer on the rendered text |
 
 ## Gain

@@ -21,8 +21,8 @@ final class ValuePlan {
   /** For values that {@link ValueConverter} must convert from their text. */
   private static final ValuePlan GENERIC = new ValuePlan();
 
-  /** A plan with its cache entry takes 0.3 KB, and at most 1.3 KB, so this is 1% of the heap. */
-  private static final long MAX_PLAN_COUNT = Runtime.getRuntime().maxMemory() >> 17;
+  /** A plan with its cache entry takes 0.3 KB, and at most 1.3 KB. */
+  private static final long MAX_PLAN_COUNT = 4096;
 
   /** The plans of all loaded dictionaries. Shards share them, so they stay in the CPU cache. */
   private static final Cache<Key, ValuePlan> INSTANCES =
