@@ -16,6 +16,7 @@ The [manual](../README.md#manual) describes today's.
 | [write-latency](write-latency.md) | Batching, hops and hand-offs |
 | [retry-deduplication](retry-deduplication.md) | Finding an internally retried write in the log |
 | [replayed-events](replayed-events.md) | Storing a replayed event once |
+| [id-checks](id-checks.md) | The cost of checking client ids in earlier generations |
 | [unlogged-acknowledgements](unlogged-acknowledgements.md) | No-ops, 409s and gets, which log no record |
 | [write-forwarding](write-forwarding.md) | Writes that reach a follower |
 

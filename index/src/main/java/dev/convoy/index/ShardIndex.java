@@ -69,6 +69,9 @@ public interface ShardIndex extends ShardContents, Closeable {
   /** Returns the live document with this id. Unlike a snapshot, it does not count as a search. */
   ShardSnapshot.@Nullable StoredDocument findDocument(String id) throws IOException;
 
+  /** Returns whether {@link #findDocument} opens no file and reads no sealed one. Cheap. */
+  boolean isLookupCheap();
+
   /** Returns whether {@link #acquireSnapshot} is likely to neither open files nor index much. */
   default boolean isSnapshotCheap() {
     return false;

@@ -23,6 +23,10 @@ public final class PackedId {
   private static final int UUID_LENGTH = 36;
   private static final int UUID_BYTES = 16;
 
+  private static final byte HEX_DIGIT = 1;
+  private static final byte BASE64_DIGIT = 2;
+  private static final byte[] CHARACTER_CLASSES = classifyCharacters();
+
   private PackedId() {}
 
   public static void writeTo(ByteWriter output, String id) {
@@ -57,24 +61,40 @@ public final class PackedId {
   }
 
   private static int findSpelling(String id) {
-    boolean isHex = id.length() % 2 == 0;
-    boolean isUuid = id.length() == UUID_LENGTH;
     // Any other length leaves spare bits, which decoding would drop.
-    boolean isBase64 = id.length() % 4 == 0;
+    int classes =
+        (id.length() % 2 == 0 ? HEX_DIGIT : 0) | (id.length() % 4 == 0 ? BASE64_DIGIT : 0);
+    long nonHexPositions = 0;
     for (int index = 0; index < id.length(); index++) {
-      char character = id.charAt(index);
-      boolean isDigit = character >= '0' && character <= '9';
-      boolean isHexDigit = isDigit || (character >= 'a' && character <= 'f');
-      boolean isLetter = (character | 0x20) >= 'a' && (character | 0x20) <= 'z';
-      isHex &= isHexDigit;
-      boolean isSeparator = index == 8 || index == 13 || index == 18 || index == 23;
-      isUuid &= isSeparator ? character == '-' : isHexDigit;
-      isBase64 &= isDigit || isLetter || character == '-' || character == '_';
+      int characterClasses =
+          CHARACTER_CLASSES[Math.min(id.charAt(index), CHARACTER_CLASSES.length - 1)];
+      classes &= characterClasses;
+      nonHexPositions |= (long) (~characterClasses & HEX_DIGIT) << index;
     }
-    if (isHex || isUuid) {
-      return isHex ? LOWERCASE_HEX : LOWERCASE_UUID;
+    if ((classes & HEX_DIGIT) != 0) {
+      return LOWERCASE_HEX;
     }
-    return isBase64 ? UNPADDED_BASE64_URL : TEXT;
+    if (id.length() == UUID_LENGTH
+        && nonHexPositions == (1L << 8 | 1L << 13 | 1L << 18 | 1L << 23)
+        && id.charAt(8) == '-'
+        && id.charAt(13) == '-'
+        && id.charAt(18) == '-'
+        && id.charAt(23) == '-') {
+      return LOWERCASE_UUID;
+    }
+    return classes != 0 ? UNPADDED_BASE64_URL : TEXT;
+  }
+
+  /** A table, because the characters of random ids defeat branch prediction. */
+  private static byte[] classifyCharacters() {
+    byte[] classes = new byte[128];
+    Arrays.fill(classes, 'A', 'Z' + 1, BASE64_DIGIT);
+    Arrays.fill(classes, 'a', 'z' + 1, BASE64_DIGIT);
+    classes['-'] = BASE64_DIGIT;
+    classes['_'] = BASE64_DIGIT;
+    Arrays.fill(classes, '0', '9' + 1, (byte) (BASE64_DIGIT | HEX_DIGIT));
+    Arrays.fill(classes, 'a', 'f' + 1, (byte) (BASE64_DIGIT | HEX_DIGIT));
+    return classes;
   }
 
   private static byte[] packUuid(UUID uuid) {

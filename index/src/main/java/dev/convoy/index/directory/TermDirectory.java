@@ -75,6 +75,7 @@ public final class TermDirectory implements Closeable {
   private final Set<ShardId> shardsBeingIndexed = ConcurrentHashMap.newKeySet();
 
   private volatile View view;
+  private volatile AbsentIds absentIds;
 
   // Confined to the maintenance thread.
   private long lastSequence;
@@ -121,6 +122,7 @@ public final class TermDirectory implements Closeable {
     }
     inheritedRuns = runs;
     view = new View(runs, lastSequence);
+    absentIds = new AbsentIds(view);
   }
 
   public CopyCoverage getCoverage() {
@@ -177,13 +179,43 @@ public final class TermDirectory implements Closeable {
   /** Returns false only if the applied log of {@code copy} has no live document with {@code id}. */
   public boolean mayHoldId(CopyCoverage.Copy copy, String id) {
     ShardSummary summary = copy.findSummary();
-    if (summary == null) {
+    // A generated id is in no term dictionary.
+    if (summary == null || GeneratedId.parse(id, copy.index.getSourceId().indexUuid()) != null) {
       return true;
     }
-    TermMatches matches = findMatches(ColumnSet.ID_FIELD, Set.of(id), () -> {});
-    return matches == null
-        || !summary.equals(matches.findSummary(copy.shardId))
-        || matches.getCount(summary) != 0;
+    AbsentIds absent = absentIds;
+    View current = absent.view;
+    TermKey key = ShardTerms.computeKey(ColumnSet.ID_FIELD, id);
+    try {
+      if (!absent.contains(key) && hasPosting(absent, key, summary)) {
+        return true;
+      }
+    } catch (IOException | CorruptDataException unreadable) {
+      return true;
+    }
+    return summary.getSequence() > current.lastSequence || !summary.equals(copy.findSummary());
+  }
+
+  /** Adds {@code key} to {@code absent} unless some shard has it. */
+  private boolean hasPosting(AbsentIds absent, TermKey key, ShardSummary summary)
+      throws IOException {
+    var postings = new Postings();
+    boolean isAbsent = true;
+    for (TermRun run : absent.view.runs) {
+      pageReadCount.increment();
+      postings.clear();
+      run.findPostings(key, postings);
+      for (int index = 0; index < postings.size(); index++) {
+        if (run.summaries.get(postings.getOrdinal(index)).key() == summary.key()) {
+          return true;
+        }
+        isAbsent = false;
+      }
+    }
+    if (isAbsent) {
+      absent.add(key);
+    }
+    return false;
   }
 
   /**
@@ -392,6 +424,7 @@ public final class TermDirectory implements Closeable {
     runs.removeAll(removed);
     runs.addAll(added);
     view = new View(runs, lastSequence);
+    absentIds = new AbsentIds(view);
     removed.forEach(TermRun::delete);
   }
 }

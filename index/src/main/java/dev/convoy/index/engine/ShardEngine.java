@@ -75,7 +75,9 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   private final ReentrantLock stateLock = new ReentrantLock();
   private final DecoderReference decoder = new DecoderReference();
-  private @Nullable LoadedShard loadedShard;
+
+  /** Written under the state lock. */
+  private volatile @Nullable LoadedShard loadedShard;
 
   /** What the shard reported when it was unloaded. */
   private volatile @Nullable IdleSummary idleSummary;
@@ -224,6 +226,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   @Override
   public boolean isSnapshotCheap() {
     return searchViews.hasView() && getSearchBacklog() <= 8 * MAX_SEARCH_BACKLOG;
+  }
+
+  @Override
+  public boolean isLookupCheap() {
+    return loadedShard != null && getHistoryStart() == 0;
   }
 
   @Override

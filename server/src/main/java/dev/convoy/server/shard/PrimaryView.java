@@ -145,8 +145,11 @@ final class PrimaryView implements WriteAdmission.Documents, RetryDetector.Log {
   }
 
   private @Nullable StoredDocument findAppliedDocument(String id) throws IOException {
+    // The filters of mapped segments take 1 us per id, and the term directory 9 us.
     StoredDocument stored =
-        wasLastIdFound || mayHoldId.test(id) ? shardIndex.findDocument(id) : null;
+        wasLastIdFound || shardIndex.isLookupCheap() || mayHoldId.test(id)
+            ? shardIndex.findDocument(id)
+            : null;
     wasLastIdFound = stored != null;
     return stored;
   }

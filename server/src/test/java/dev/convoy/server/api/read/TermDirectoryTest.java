@@ -199,6 +199,14 @@ class TermDirectoryTest {
   }
 
   @Test
+  void idThatNoShardHasIsReadOnceForAllGenerations() throws IOException {
+    assertThat(directory.mayHoldId(copies.get(10L), "id-987654")).isFalse();
+    long readCount = directory.getPageReadCount();
+    assertThat(directory.mayHoldId(copies.get(11L), "id-987654")).isFalse();
+    assertThat(directory.getPageReadCount()).isEqualTo(readCount);
+  }
+
+  @Test
   void idCheckExcludesOnlyAbsentIds() throws IOException {
     assertThat(directory.mayHoldId(copies.get(10L), "id-404")).isTrue();
     assertThat(directory.mayHoldId(copies.get(11L), "id-404")).isFalse();
