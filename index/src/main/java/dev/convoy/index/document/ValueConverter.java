@@ -138,7 +138,10 @@ public final class ValueConverter {
         convertForField(field, target, binding, text, start, end, visitor);
       } else if (nullValue != null) {
         byte[] substitute = nullValue.getBytes(UTF_8);
+        // The mapping may predate the check of zone names, and the client has sent no date.
+        ConvoyException earlierError = misreadDateError;
         convertForField(field, target, binding, substitute, 0, substitute.length, visitor);
+        misreadDateError = earlierError;
       }
     } catch (MalformedValueException e) {
       // A null is valid even if the mapping's null_value is not.

@@ -2,7 +2,9 @@ package dev.convoy.index.mapping;
 
 import dev.convoy.model.ConvoyException;
 import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -59,7 +61,7 @@ public final class MappingRequestLimits {
     }
   }
 
-  /** As in OpenSearch, only numbers and booleans are checked. */
+  /** As in OpenSearch, only numbers and booleans are checked, and dates that would be misread. */
   private static void checkNullValue(String path, JsonNode definition) {
     FieldType type = DeclaredType.findIndexedType(MappingNormalizer.getTypeName(definition));
     if (type == null || !definition.hasNonNull("null_value")) {
@@ -67,10 +69,24 @@ public final class MappingRequestLimits {
     }
     String text = MappingNormalizer.formatValue(definition.get("null_value"));
     if ((type.isNumber() && !isValidNumber(type, text))
+        || (type == FieldType.DATE && isMisreadDate(definition.path("format"), text))
         || (type == FieldType.BOOLEAN && !text.equals("true") && !text.equals("false"))) {
       throw Mapping.createParsingError(
           "[null_value] [%.100s] of field [%s] is not a valid [%s]"
               .formatted(text, path, type.getJsonName()));
+    }
+  }
+
+  /** Returns whether {@code text} would be indexed as another time than a query reads it. */
+  private static boolean isMisreadDate(JsonNode pattern, String text) {
+    try {
+      DateFormat format =
+          pattern.isString() ? DateFormat.of(pattern.asString()) : DateFormat.DEFAULT;
+      return !OptionalLong.of(format.parseLoggedMillis(text))
+          .equals(format.tryParseMillis(text, ZoneOffset.UTC, false));
+    } catch (ConvoyException invalid) {
+      // The parser reports an invalid format, and an invalid date is never indexed.
+      return false;
     }
   }
 

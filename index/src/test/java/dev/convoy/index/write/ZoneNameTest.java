@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.mapping.DateFormat;
+import dev.convoy.index.mapping.MappingRequestLimits;
 import dev.convoy.model.Branch;
+import dev.convoy.model.Json;
 import dev.convoy.model.format.FeatureLevel;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -135,6 +137,27 @@ final class ZoneNameTest {
     shard.restart(1);
     assertThat(shard.readValues(0)).containsExactly("at=" + loggedMillis);
     assertThatThrownBy(() -> shard.appendDocument(source)).hasMessageContaining("send an offset");
+  }
+
+  @Test
+  void misreadNullValueKeepsItsMeaningInAStoredMappingAndIsRefusedInANewOne() {
+    String mapping =
+        toJson(
+            "{'properties':{'at':{'type':'date','format':'%s','null_value':'2024-07-15 10:00 EST'}}}"
+                .formatted(FORMAT.getPattern()));
+    var shard = new InMemoryShard(mapping);
+    shard.writer.enterBranch(new Branch(1, Branch.MIN_INCARNATION));
+    shard.writer.setFeatureLevel(FeatureLevel.LATEST);
+
+    shard.appendDocument(toJson("{'at':null}").getBytes(UTF_8));
+
+    assertThat(shard.readValues(0))
+        .containsExactly("at=" + Instant.parse("2024-07-15T14:00:00Z").toEpochMilli());
+    byte[] explicit = toJson("{'at':['2024-07-15 10:00 EST',null]}").getBytes(UTF_8);
+    assertThatThrownBy(() -> shard.appendDocument(explicit)).hasMessageContaining("send an offset");
+    assertThatThrownBy(() -> MappingRequestLimits.checkMapping(Json.MAPPER.readTree(mapping)))
+        .hasMessageContaining("[null_value]");
+    MappingRequestLimits.checkMapping(Json.MAPPER.readTree(mapping.replace("EST", "EDT")));
   }
 
   private static InMemoryShard openShard(boolean ignoreMalformed) {
