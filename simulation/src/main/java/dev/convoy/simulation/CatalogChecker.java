@@ -31,6 +31,9 @@ final class CatalogChecker {
   /** The indices that a leader has merged while it knew of no unfollowed copy of either. */
   final Set<Long> uuidsMergedAsShared = new HashSet<>();
 
+  /** The indices that were hidden in a leader's state while it had a group. */
+  final Set<Long> uuidsMergedInGroup = new HashSet<>();
+
   /** Whether every disk that held the catalog was lost before a rebuilt region had mirrored it. */
   boolean wereAllIndicesDestroyed;
 
@@ -75,6 +78,9 @@ final class CatalogChecker {
         mergeTargetsByUuid
             .computeIfAbsent(index.getUuid(), _ -> new HashSet<>())
             .add(index.getMergedInto());
+        if (Leadership.isLeader(cluster) && Leadership.hasGroup(cluster)) {
+          uuidsMergedInGroup.add(index.getUuid());
+        }
         IndexInfo target = state.indices().getOrDefault(index.getMergedInto(), index);
         if (index.getUnfollowIdsCount() == 0 && target.getUnfollowIdsCount() == 0) {
           uuidsMergedAsShared.addAll(List.of(index.getUuid(), target.getUuid()));

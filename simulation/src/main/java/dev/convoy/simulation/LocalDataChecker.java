@@ -295,8 +295,10 @@ final class LocalDataChecker {
     long uuid = write.index.getUuid();
     boolean isCopyOfMergedIndex =
         write.index.getUnfollowIdsCount() > 0 && world.catalogs.uuidsMergedAsShared.contains(uuid);
+    // A forced promotion can take the last leader out of the group.
     boolean mayBeMerged =
         Leadership.hasGroup(state.cluster())
+            || world.catalogs.uuidsMergedInGroup.contains(uuid)
             || ((Leadership.isLeader(write.cluster) || isCopyOfMergedIndex)
                 && Stream.of(uuid, visibleUuid).noneMatch(locallyCreatedUuids::contains));
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(

@@ -126,17 +126,17 @@ final class UndeleteChecker {
                     .formatted(published.getName(), ShardId.formatUuid(published.getUuid())));
         continue;
       }
-      // If a later write has voided a deletion, the catalog's rules decide about the earlier ones.
-      long voidedEpoch = findLastDeletionEpoch(deletion -> mayHaveRemoved(deletion, published));
+      // An index whose deletion was voided keeps all its documents. No retained copy times out
+      // here.
+      if (deletions.stream().anyMatch(deletion -> mayHaveRemoved(deletion, published))) {
+        world.countEvent("voided deletions of restored indices");
+      }
       for (int shard = 0; shard < published.getShardCount(); shard++) {
         var shardId = new ShardId(published.getUuid(), shard);
         SimulatedCopy primary =
             requireNonNull(
                 leader.findCopy(requireNonNull(state.shards().get(shardId)).getPrimary(), shardId));
-        checkDocuments(
-            primary,
-            primary.getApplied(),
-            streamExpectedWrites(shardId).filter(write -> write.branch.epoch() > voidedEpoch));
+        checkDocuments(primary, primary.getApplied(), streamExpectedWrites(shardId));
       }
     }
   }
