@@ -267,7 +267,7 @@ public record LocalReader(
   }
 
   /** Adds the shard to {@code opened}, or returns why its copy on this node may not answer. */
-  private @Nullable ShardFailure openShard(
+  @Nullable ShardFailure openShard(
       ReadAdmission admission,
       ShardTarget target,
       NodeRequest<?> request,
