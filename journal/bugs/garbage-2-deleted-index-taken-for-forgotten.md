@@ -11,5 +11,5 @@ Status: fixed
   holds only deletions that precede a boot's first sweep.
 - **Fix.** From feature level 3 on, a cluster that was ever restored records every deletion in `MetadataHistory.deleted_indices`, and a sweep does not clear that list.
 - **Cost.** Up to 2 KiB of metadata. The list holds the latest 256 indices, so the objects of earlier ones can still be kept and logged.
-- **Not covered.** By reading, `_trust_local_log` can also leave generations ahead of the state version.
+- **Second fix.** `_trust_local_log` can also leave generations ahead of the state version, and now has the same effect (`RestoreEvidenceTest.indexThatIsDeletedAfterAnAcceptedRollbackIsNoOrphan`).
 - **Script.** `system-tests/cases/objects/garbage_2_deleted_index_taken_for_forgotten.py`

@@ -8,5 +8,5 @@ Status: fixed
 - **Cause.** `UnfollowedCopies.getPromotionBranch` took the index's origin for its promotion, but a rename renews the origin. The report of a member that lacked the
   unfollow raised `separate_until` to epoch 3, so the delete counted as one of a separate copy.
 - **Fix.** A plain index uses its origin from before any rename. It has no cost.
-- **Not changed.** A backing index has no such field, because its first origin is that of its stream. A renamed one can still keep a version in that way, by reading.
+- **Second fix.** A renamed generation had the same fault. Its promotion clears the origin of its stream, so the one that a rename sets is that of the promotion.
 - **Test.** `DeleteBoundaryTest`

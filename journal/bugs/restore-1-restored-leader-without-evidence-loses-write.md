@@ -23,7 +23,7 @@ Status: fixed
 - **Limits** (failover.md). None was reproduced.
   - The leader did not wait, because its store is missing or was restored too, its clock is behind the forgotten boot but not behind the backup, and it boots again before the merge. Nothing then tells D, P from P, D.
   - A follower or joiner has written the index, or another cluster has led a later epoch. That cluster's write can precede or follow the restored leader's, and both orders leave the same records.
-- **Not attempted.** These cases were read, not reproduced, and have no such proof:
-  - an index that the forgotten branch created under a name that the restored leader has created and deleted. A tombstone with a new origin would also delete a later index of that name;
-  - a merge before the leader knows of its restore.
+- **Second fix.** A member's catalog can arrive before its failover message, and was then merged before the leader knew of its restore. `CatalogPoller` now checks the boot that this catalog
+  records first. That was shown only in `RestoreEvidenceTest`.
+- **Not covered.** An index that the forgotten branch created under a name that the restored leader deletes: [restore-4](restore-4-forgotten-index-outlives-deletion.md).
 - **Tests.** `MembershipWithoutGroupTest`, `ForgottenBranchesTest`, and in `system-tests/cases/journal`, `restore_1_accepted_loss_with_slow_clock.py` and `restore_1_deleted_event_returns.py`.

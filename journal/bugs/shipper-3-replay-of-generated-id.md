@@ -15,6 +15,6 @@ Status: fixed
   an incarnation that the catalog has seen for an unproven epoch. A random id can parse as a generated one, and must not wait.
 - **Cost.** The create also waits if the new leader has the event. While a former leader is unproven, each explicit id in a stream is
   parsed once more; that was not measured.
-- **Remainder, by reading.** Both copies stay after `accept_loss`, below feature level 3, and if the new leader knows neither the event's
+- **Remainder** ([shipper-4](shipper-4-replay-of-generated-id-after-accepted-loss.md)). Both copies stay after `accept_loss`, below feature level 3, and if the new leader knows neither the event's
   generation nor its incarnation. Duplicates that are already stored are not removed.
 - **Tests.** `BulkWriteTest`, and `system-tests/cases/merge/shipper_3_replay_of_generated_id.py`.

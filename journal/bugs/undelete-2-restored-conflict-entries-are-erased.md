@@ -14,7 +14,6 @@ Status: fixed
 - **Cost.** 8 bytes of catalog per index and restore, and one scan of the indices per poll for each absent UUID that entries name.
 - **Rejected.** `source_uuid` names only the first index of a chain of restores, so the entries of a restored index would be lost in the next restore.
   Rewriting the entries' ids would make a restore decode documents.
-- **What remains.** Entries are still erased if the conflict stream is restored before the restore of their index starts, or if that restore fails. By reading, so are those that name
-  a hidden index, which no snapshot has, and those whose document has a later delete from an unfollowed copy, because a restore drops `separate_until`.
+- **What remained** is fixed by [entries-1](entries-1-conflict-stream-restored-before-its-index.md).
 - **Tests.** `DuplicateRemovalTest.entryOfAnAbsentIndex*`, `RestoresTest.restoredIndexListsItsUuidBeforeEachRestore`
 - **Script.** `system-tests/cases/snapshots/undelete_2_restored_conflict_entries_are_erased.py`

@@ -20,10 +20,10 @@ def write_tail(port, region, version):
     call_api(port, "PUT", f"/orders/_doc/{region}", {"n": 0})
 
 
-def merge_two_tails(cluster, ports, home_version, east_version, may_await_second_tail=False):
+def merge_two_tails(cluster, ports, home_version, east_version, may_await_second_tail=False, accepts_loss=False):
     """Home and east write their versions over version 1, and west answers 409 to its create. Returns each region's merged versions.
 
-    Home's tail is merged first, or with --control east's.
+    Home's tail is merged first, or with --control east's. With `accepts_loss`, west gives the second tail up before it arrives.
     """
     home, east, west = ports
     for port in ports:
@@ -44,10 +44,13 @@ def merge_two_tails(cluster, ports, home_version, east_version, may_await_second
     cluster.run_command("pause", second_region)
     cluster.run_command("heal")
     wait_until(lambda: send_request(ports[REGIONS.index(first_region)], "GET", "/_failover")[1].get("leader") == "west", 60, f"{first_region} follows west")
+    if accepts_loss:
+        call_api(west, "POST", "/_failover/accept_loss")
     # A merge that would replace the replayed source may wait for the second region.
     deadline = time.monotonic() + (20 if may_await_second_tail else math.inf)
     wait_until(lambda: any(hit["_id"] == first_region for hit in search_hits(west, "orders")[1]) or time.monotonic() > deadline,
                60, f"west has the tail of {first_region}")
     cluster.run_command("resume", second_region)
+    wait_until(lambda: any(hit["_id"] == second_region for hit in search_hits(west, "orders")[1]), 80, f"west has the tail of {second_region}")
     wait_until(lambda: is_reconciled(west), 80, "west has merged every tail")
     return [[hit["_source"]["n"] for hit in read_complete_hits(port, "orders") if hit["_id"] == "1"] for port in ports]

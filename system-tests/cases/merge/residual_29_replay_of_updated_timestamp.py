@@ -5,7 +5,7 @@ Promise: a replayed create is stored once while it is retained.
 Steps: under $CONVOY_LAST_RELEASE, create an event, move its @timestamp by a day and roll the stream over 11 times. Upgrade, and replay the
 create once the first generation has left the retry window.
 Expected: 400, or 409 without the update, and one copy. Actual: 201 and two copies.
---control leaves the update out.
+--control leaves the update out. --compact removes the original version before the rollover.
 """
 import os
 import sys
@@ -27,9 +27,12 @@ common.LAUNCHER = os.environ["CONVOY_LAST_RELEASE"]
 def run_scenario(cluster, home):
     call_api(home, "PUT", "/_index_template/ev", STREAM_TEMPLATE)
     index = create_event(home, "ev-a", "scan", 0)[0]["_index"]
-    create_event(home, "ev-a", "probe", 0)
+    # The probe does not keep the original timestamp within the generation's time ranges.
+    create_event(home, "ev-a", "probe", DAY_MILLIS)
     if not IS_CONTROL:
         call_api(home, "POST", f"/{index}/_update/scan", {"doc": {"@timestamp": BASE_MILLIS + DAY_MILLIS}})
+    if "--compact" in sys.argv:
+        call_api(home, "POST", f"/{index}/_forcemerge")
     while len(list_generations(home, "ev-a")) < 12:
         call_api(home, "POST", "/ev-a/_rollover")
     cluster.run_command("kill", "home-0")

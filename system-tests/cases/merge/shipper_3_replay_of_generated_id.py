@@ -5,7 +5,7 @@ Steps: cut home off, and write 20 events without ids to it, with a rollover afte
 Create each hit in east with its _id and _source, as elasticdump does with --bulkAction=create.
 End the partition, wait for the merge, and repeat the creates.
 Expected: 30 events. Actual: 50, with 30 distinct ids, in a complete read.
---control gives the events client ids.
+--control gives the events client ids. --accept-loss gives home up before the replay.
 """
 import json
 import sys
@@ -30,11 +30,14 @@ def check_replay(cluster: Cluster) -> tuple[bool, str]:
     hits = call_api(home, "GET", f"/{STREAM}/_search?size=100")["hits"]["hits"]
     call_api(east, "POST", "/_failover/promote")
     wait_until(lambda: is_writable(east), 60, "east takes writes")
+    if "--accept-loss" in sys.argv:
+        call_api(east, "POST", "/_failover/accept_loss")
     body = "".join(json.dumps({"create": {"_id": hit["_id"]}}) + "\n" + json.dumps(hit["_source"]) + "\n" for hit in hits)
     statuses = sorted(item["create"]["status"] for item in call_api(east, "POST", f"/{STREAM}/_bulk?timeout=2s", body)["items"])
     if not set(statuses) <= {201, 409, 503}:
         raise RuntimeError(f"the replay got the statuses {statuses}")
     cluster.run_command("heal")
+    wait_until(lambda: call_api(east, "GET", "/_failover")["excluded_members"] == [], 90, "home is a member")
     wait_until(lambda: is_reconciled(east) and count_documents(east, STREAM, "max_staleness=0")[0] == 200, 90, "east has merged the tail")
     call_api(east, "POST", f"/{STREAM}/_bulk", body)
     ids = [hit["_id"] for hit in call_api(east, "GET", f"/{STREAM}/_search?size=100&max_staleness=0")["hits"]["hits"]]

@@ -10,29 +10,14 @@ Actual: the entry is deleted, because it names the index's former UUID.
 """
 import sys
 
-from common import Cluster, call_api, count_documents, is_reconciled, is_writable, run_scenario, wait_until
-from snapshots import register_repository, restore_target
+from _conflicts import count_conflicts, take_snapshot_with_conflict
 
-
-def count_conflicts(port: int) -> int:
-    """Returns -1 if the request fails."""
-    status, count, _ = count_documents(port, "convoy-conflicts", "max_staleness=0")
-    return count if status == 200 else -1
+from common import Cluster, call_api, run_scenario, wait_until
+from snapshots import restore_target
 
 
 def restore_conflict_stream(cluster: Cluster) -> tuple[bool, str]:
-    home, east = cluster.get_port("home"), cluster.get_port("east")
-    wait_until(lambda: is_writable(home), 60, "home is writable")
-    call_api(home, "PUT", "/orders/_doc/1", {"status": "new"})
-    wait_until(lambda: count_documents(east, "orders", "max_staleness=0")[1] == 1, 60, "east has the document")
-    cluster.run_command("partition", "home", "east")
-    call_api(home, "PUT", "/orders/_doc/1", {"status": "paid"})
-    call_api(east, "POST", "/_failover/promote")
-    call_api(east, "PUT", "/orders/_doc/1", {"status": "cancelled"})
-    cluster.run_command("heal")
-    wait_until(lambda: is_reconciled(east) and count_conflicts(east) == 1, 90, "the merge has stored the conflict entry")
-    register_repository(cluster, "east")
-    call_api(east, "PUT", "/_snapshot/backups/nightly?wait_for_completion=true")
+    east = take_snapshot_with_conflict(cluster)
     call_api(east, "DELETE", "/_data_stream/convoy-conflicts?purge=true")
     if "--control" not in sys.argv:
         call_api(east, "DELETE", "/orders?purge=true")

@@ -9,8 +9,10 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.following.CatalogMirror;
 import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.leadership.RoleChanges;
 import dev.convoy.protocol.controller.leadership.Upgrades;
 import dev.convoy.protocol.controller.merge.CatalogAdoption;
@@ -210,6 +212,9 @@ public final class CatalogPoller {
       throw new IllegalStateException(
           "the seeds lead to cluster [" + update.getCluster().getName() + "]");
     }
+    if (Leadership.isLeader(transaction.getCluster()) && detectRestore(transaction, update)) {
+      return false;
+    }
     if (source.position.changesOnly()) {
       CatalogAdoption.applyChanges(transaction, update);
     } else if (Leadership.isLeader(transaction.getCluster())) {
@@ -218,6 +223,17 @@ public final class CatalogPoller {
       CatalogMirror.applyWithTag(transaction, update, response.getVersionTag());
     }
     return true;
+  }
+
+  /**
+   * Returns whether a member's {@code update} has revealed this leader's restore. It can arrive
+   * before that member's failover message, and a merge orders forgotten branches by the restore.
+   */
+  private static boolean detectRestore(Transaction transaction, MetadataDelta update) {
+    ClusterInfo before = transaction.getCluster();
+    Boots.checkBoot(
+        transaction, Members.getMember(update.getCluster(), before.getName()).getBoot());
+    return !transaction.getCluster().getUuid().equals(before.getUuid());
   }
 
   /** The persisted state that a poll continues from. If it changes, the response is discarded. */

@@ -13,6 +13,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.merge.RestoredConflicts;
 import dev.convoy.protocol.snapshot.Restore;
 import java.io.IOException;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConflictErasure {
   private final MergeHost host;
+  private final IndexInfo holder;
   private final List<Conflict> entries;
   private final Map<ShardId, Lookup> lookups = new HashMap<>();
 
@@ -40,9 +42,15 @@ public final class ConflictErasure {
 
   private record Lookup(List<String> ids, RecordResponse response) {}
 
-  /** {@code entries} need no source or reason. */
+  /** For {@code entries} that were not restored. They need no source or reason. */
   public ConflictErasure(MergeHost host, List<Conflict> entries) {
+    this(host, IndexInfo.getDefaultInstance(), entries);
+  }
+
+  /** {@code holder} is the generation of the conflict stream that stores {@code entries}. */
+  public ConflictErasure(MergeHost host, IndexInfo holder, List<Conflict> entries) {
     this.host = host;
+    this.holder = holder;
     this.entries = entries;
   }
 
@@ -84,6 +92,7 @@ public final class ConflictErasure {
             if (displaced == null
                 ? !Completeness.mayLackWrites(state.cluster())
                     && !isBeingRestored(state, entry.shardId().indexUuid())
+                    && !RestoredConflicts.awaitsIndex(state, holder, entry.shardId().indexUuid())
                 : isErased(state, entry.version(), displaced, related, copies)) {
               erased.add(entry);
             }

@@ -59,4 +59,42 @@ class DeleteBoundaryTest {
     assertThat(west.getState().indices().get(uuid).getName()).startsWith("orders-recovered-");
     assertThat(west.getState().indices().get(uuid).getSeparateUntil().getEpoch()).isEqualTo(2);
   }
+
+  @Test
+  void renameOfAnUnfollowedStreamDoesNotExtendItsSeparation() {
+    west.follow(home, "other");
+    west.create("events-0");
+    home.putStreamTemplate("{}");
+    home.create("events-0");
+    long uuid = home.getState().streams().get("events-0").getIndexUuids(0);
+    east.follow(home, "*");
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    east.promote(2);
+    west.promote(3);
+
+    exchangeCatalogs(west, east);
+    exchangeCatalogs(west, east, home);
+
+    assertThat(west.getState().indices().get(uuid).getStream()).startsWith("events-0-recovered-");
+    assertThat(west.getState().indices().get(uuid).getSeparateUntil().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void deletionOfAnUnfollowedCopySparesItsJoinWithAnotherCopy() {
+    home.create("orders");
+    long uuid = home.getIndex("orders").getUuid();
+    east.follow(home, "*");
+    west.follow(home, "other");
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    east.promote(2);
+    west.enterEpochOf(east);
+    west.follow(east, "*");
+    west.promote(3);
+    exchangeCatalogs(west, home);
+    east.deleteIndex("orders");
+
+    exchangeCatalogs(west, east, home);
+
+    assertThat(west.getIndex("orders").hasPendingDeletion()).isFalse();
+  }
 }

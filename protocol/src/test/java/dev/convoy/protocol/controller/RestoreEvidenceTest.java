@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.BootPosition;
 import dev.convoy.model.proto.BootStamp;
@@ -14,6 +15,8 @@ import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.leadership.MetadataRollbacks;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,5 +68,52 @@ class RestoreEvidenceTest {
     BootStamp recorded = Members.getMember(east.getState().cluster(), "home").getBoot();
     assertThat(Boots.isForgotten(formerLeader.getUuid(), formerLeader.getBoot(), recorded))
         .isEqualTo(!isMerged);
+  }
+
+  @Test
+  void catalogOfAMemberThatKnowsAForgottenBootRevealsTheRestore() {
+    var home = new ControllerFixture("home", 1, "east");
+    var east = new ControllerFixture("east", 1, "home");
+    home.update(Completeness::trackLineage);
+    home.update(transaction -> Members.updateMember(transaction, "east", member -> member));
+    ClusterState backup = home.getState();
+    home.update(transaction -> Boots.beginBoot(transaction, false));
+    ClusterInfo forgotten = home.getState().cluster();
+    BootStamp boot = Boots.createStamp(forgotten.getUuid(), forgotten.getBoot());
+    east.follow(home, "*");
+    east.update(transaction -> Members.recordBoot(transaction, "home", boot, false, false));
+    home.restoreState(backup);
+    home.update(transaction -> MemberReports.requestReport(transaction, "east"));
+
+    CatalogExchangeFixture.exchangeCatalogs(home, east);
+
+    assertThat(home.getState().cluster().getUuid()).isNotEqualTo(forgotten.getUuid());
+  }
+
+  @Test
+  void bootFromFileCopiesEndsTheTermsOfAFollowersLocalIndices() {
+    var home = new ControllerFixture("home", 1, "east");
+    var east = new ControllerFixture("east", 3, "home");
+    east.follow(home, "other");
+    east.create("orders");
+    long term = east.getShard("orders").getTerm();
+
+    east.update(Boots::markCopied);
+
+    assertThat(east.getShard("orders").getTerm()).isGreaterThan(term);
+  }
+
+  @Test
+  void indexThatIsDeletedAfterAnAcceptedRollbackIsNoOrphan() {
+    var home = new ControllerFixture("home", 1);
+    home.create("orders");
+    long uuid = home.getIndex("orders").getUuid();
+    home.update(MetadataRollbacks::acceptRollback);
+
+    home.deleteIndex("orders");
+    home.update(transaction -> Boots.beginBoot(transaction, false));
+
+    assertThat(MetadataRollbacks.isOrphaned(home.getState(), uuid, Long.MAX_VALUE)).isFalse();
+    assertThat(MetadataRollbacks.isOrphaned(home.getState(), uuid + 1, Long.MAX_VALUE)).isTrue();
   }
 }

@@ -6,6 +6,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.merge.Conflict;
@@ -50,11 +51,14 @@ final class ConflictSweeper {
   private void sweepShard(ShardId shardId, long term) throws IOException {
     ShardContents contents = host.openPrimary(shardId, term);
     long end = contents.getLineage().getEnd();
+    IndexInfo generation = requireNonNull(host.getState().indices().get(shardId.indexUuid()));
     Sweep sweep = sweeps.get(shardId);
     if (sweep == null || sweep.term != term || sweep.end != end) {
       sweep =
           new Sweep(
-              term, end, new ConflictErasure(host, ConflictStream.readEntries(contents, end)));
+              term,
+              end,
+              new ConflictErasure(host, generation, ConflictStream.readEntries(contents, end)));
       sweeps.put(shardId, sweep);
     }
     List<Conflict> erased = host.computeResult(sweep.erasure::findErasedEntries);

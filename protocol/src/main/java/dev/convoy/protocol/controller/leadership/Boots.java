@@ -7,6 +7,7 @@ import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.catalog.Revocations;
+import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.merge.TailSources;
 import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -73,6 +74,11 @@ public final class Boots {
    */
   public static void markCopied(Transaction transaction) {
     markRestored(transaction);
+    if (!Leadership.isLeader(transaction.getCluster())) {
+      // A session must reach a controller before it can vote for another write. A leader's
+      // promotion has the same effect.
+      Following.startLocalTerms(transaction);
+    }
     transaction.updateCluster(
         cluster ->
             cluster

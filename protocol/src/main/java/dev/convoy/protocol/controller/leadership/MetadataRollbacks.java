@@ -155,12 +155,14 @@ public final class MetadataRollbacks {
   }
 
   /**
-   * Returns whether generations can exceed the state version, because restored shards continue
-   * those of forgotten objects. Only the list of deletions then identifies a deleted index.
+   * Returns whether generations can exceed the state version, because shards continue those of
+   * forgotten objects after a restore or an accepted rollback. Only the list of deletions then
+   * identifies a deleted index.
    */
   private static boolean mayHaveLeadingGenerations(ClusterInfo cluster) {
     return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        && !cluster.getBoot().getOriginalUuid().isEmpty();
+        && (!cluster.getBoot().getOriginalUuid().isEmpty()
+            || cluster.getHistory().getAcceptanceNumber() != 0);
   }
 
   public static void recordOrphans(Transaction transaction, RecordOrphanedIndices sweep) {

@@ -51,7 +51,15 @@ public final class ChangeKeys {
   /** No name starts with an underscore. */
   private static final String REPLACED_OWNER_PREFIX = "_replaced:";
 
+  /** The prefix of each key of {@link #forConflictErasure}. */
+  public static final String CONFLICT_ERASURE_PREFIX = forDeletion("_conflicts");
+
   private ChangeKeys() {}
+
+  /** The record that the restored conflict entries of index {@code indexUuid} are to be erased. */
+  public static String forConflictErasure(long indexUuid) {
+    return CONFLICT_ERASURE_PREFIX + indexUuid;
+  }
 
   public static String forResource(Resource resource) {
     return formatKey(Type.RESOURCE, resource.getKind(), resource.getName());

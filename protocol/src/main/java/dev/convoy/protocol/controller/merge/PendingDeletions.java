@@ -280,7 +280,11 @@ public final class PendingDeletions {
 
   private static boolean appliesTo(CatalogChange tombstone, IndexInfo index) {
     IndexOrigin origin = getFirstOrigin(index);
+    // It spares the earlier copies of an unfollowed index, which a later leader has joined with it.
+    boolean predatesJoin =
+        tombstone.getMinEpoch() != 0 && tombstone.getOrigin().getEpoch() < index.getUnitedEpoch();
     return origin.getEpoch() >= tombstone.getMinEpoch()
+        && !predatesJoin
         && CatalogMarks.ORIGIN_ORDER.compare(origin, tombstone.getOrigin()) < 0;
   }
 

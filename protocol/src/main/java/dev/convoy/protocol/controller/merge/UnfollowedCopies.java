@@ -176,7 +176,7 @@ public final class UnfollowedCopies {
         .filter(id -> !index.getUnfollowIdsList().contains(id))
         .forEach(index::addUnfollowIds);
     raiseSeparateUntil(index, other.getSeparateUntil());
-    return index;
+    return index.setUnitedEpoch(Math.max(index.getUnitedEpoch(), other.getUnitedEpoch()));
   }
 
   /** Call it after {@code index} has changed. A join limits deletes by the target's entry. */
@@ -216,6 +216,7 @@ public final class UnfollowedCopies {
     IndexInfo.Builder merged = inheritCopies(local.toBuilder(), remote);
     if (hasUnknownCopy(local, remote)) {
       raiseSeparateUntil(merged, getPromotionBranch(local));
+      merged.setUnitedEpoch(transaction.getCluster().getEpoch());
     }
     if (hasUnknownCopy(remote, local) && IndexAdoption.isOffered(remote)) {
       long incarnation = Branch.getLocalIncarnation(source) + 1;
@@ -256,9 +257,10 @@ public final class UnfollowedCopies {
    * origin of a renamed index is no promotion.
    */
   private static IndexOrigin getPromotionBranch(IndexInfo index) {
+    // A promotion clears the stream's origin in a generation, and only a rename sets it again.
+    boolean keepsPromotion = index.getStream().isEmpty() || index.getCreatedOutsideCatalog();
     long epoch =
-        (index.getStream().isEmpty() ? PendingDeletions.getFirstOrigin(index) : index.getOrigin())
-            .getEpoch();
+        (keepsPromotion ? PendingDeletions.getFirstOrigin(index) : index.getOrigin()).getEpoch();
     return IndexOrigin.newBuilder().setEpoch(epoch == 0 ? index.getRoleEpoch() : epoch).build();
   }
 

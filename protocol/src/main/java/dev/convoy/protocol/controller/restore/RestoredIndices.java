@@ -11,14 +11,17 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Aliases;
+import dev.convoy.protocol.controller.catalog.ConflictStreamName;
 import dev.convoy.protocol.controller.catalog.Indices;
 import dev.convoy.protocol.controller.catalog.LocalSettings;
 import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.leadership.Incarnations;
 import dev.convoy.protocol.controller.lifecycle.IndexAges;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.merge.IndexRenames;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
+import dev.convoy.protocol.controller.merge.RestoredConflicts;
 import dev.convoy.protocol.controller.state.Transaction;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
@@ -64,6 +67,9 @@ public final class RestoredIndices {
           first.getStream().toBuilder().addAllIndexUuids(uuidsBySnapshotUuid.values()).build();
       transaction.putStream(stream);
       Streams.appendWriteIndex(transaction, stream);
+      if (stream.getName().equals(ConflictStreamName.NAME)) {
+        RestoredConflicts.removeRecords(transaction);
+      }
     }
     Set<String> holders =
         IndexCopies.listHolders(transaction.getState(), uuidsBySnapshotUuid.values());
@@ -114,6 +120,14 @@ public final class RestoredIndices {
             .setCreatedRunningMillis(RunningTime.getCreatedMillis(source))
             .setRetentionStartRunningMillis(transaction.getRunningMillis());
     LocalSettings.inherit(index, source);
+    if (source.hasSeparateUntil()) {
+      // The restored deletes keep their limits, and every later delete has none.
+      index.setSeparateUntil(
+          Collections.min(
+              List.of(
+                  source.getSeparateUntil(), CatalogMarks.getBranchStart(transaction.getCluster())),
+              CatalogMarks.ORIGIN_ORDER));
+    }
     if (!target.hasStream()) {
       return index.build();
     }

@@ -178,6 +178,7 @@ public final class Restores {
             .getIndexBuilder()
             .setUuid(transaction.generateIndexUuid(uuid -> uuid))
             .setSourceUuid(ClusterState.getSourceUuid(index))
+            .addAllFormerUuids(index.getMergedUuidsList())
             .addFormerUuids(index.getUuid());
     if (source.hasStream()) {
       target.getStreamBuilder().setName(request.getTarget());

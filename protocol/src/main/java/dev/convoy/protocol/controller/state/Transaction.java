@@ -24,6 +24,7 @@ import dev.convoy.protocol.controller.leadership.MetadataRollbacks;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
+import dev.convoy.protocol.controller.merge.RestoredConflicts;
 import dev.convoy.protocol.controller.placement.RepairQueue;
 import dev.convoy.protocol.controller.placement.ReplicaSets;
 import dev.convoy.protocol.controller.placement.ShardSamples;
@@ -280,6 +281,7 @@ public final class Transaction {
   /** Updates the change records for the deletion of {@code index}, given as it was before. */
   public void recordDeletion(IndexInfo index) {
     CatalogChanges.recordInitialDeletion(this, index);
+    RestoredConflicts.recordDeletion(this, index);
     removeOwnedChanges(ChangeKeys.forSetting(index.getUuid(), ""));
     // The name of a hidden index belongs to its target.
     if (ClusterState.isVisible(index)) {

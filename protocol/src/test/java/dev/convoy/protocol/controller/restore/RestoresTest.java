@@ -8,6 +8,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
@@ -17,7 +18,9 @@ import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
 import dev.convoy.protocol.controller.catalog.Aliases;
+import dev.convoy.protocol.controller.catalog.ConflictStreamName;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
+import dev.convoy.protocol.controller.merge.RestoredConflicts;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
@@ -26,6 +29,7 @@ import dev.convoy.protocol.store.ObjectKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +159,68 @@ class RestoresTest extends TwoClusterTestCase {
       assertThat(cluster.getIndex("second").getFormerUuidsList())
           .containsExactly(originalUuid, firstUuid);
     }
+  }
+
+  @Test
+  void restoredConflictEntriesAwaitTheirIndexUntilItIsDeletedAgain() {
+    String conflicts = ConflictStreamName.NAME;
+    home.execute(Command.newBuilder().setPutResource(ConflictStreamName.DEFAULT_TEMPLATE));
+    home.create(conflicts);
+    home.create("orders");
+    long uuid = home.getIndex("orders").getUuid();
+    BooleanSupplier awaitsIndex =
+        () ->
+            RestoredConflicts.awaitsIndex(
+                home.getState(),
+                home.getIndex(home.listBackingIndices(conflicts).getFirst()),
+                uuid);
+    assertThat(awaitsIndex.getAsBoolean()).isFalse();
+    home.deleteIndex("orders");
+
+    for (int round = 0; round < 2; round++) {
+      home.execute(Command.newBuilder().setDeleteStream(conflicts).setPurge(round > 0));
+      storeFinalCommits(home);
+      startRestore(home, conflicts, conflicts);
+      finishRestores(home);
+      assertThat(awaitsIndex.getAsBoolean()).isTrue();
+
+      startRestore(home, "orders", "copy");
+      finishRestores(home);
+      home.deleteIndex("copy");
+      assertThat(awaitsIndex.getAsBoolean()).isFalse();
+      home.advance(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void restoredIndexKeepsWhatItsConflictEntriesDependOn() {
+    east.follow(home, "*");
+    home.create("orders");
+    long hiddenUuid = home.getIndex("orders").getUuid();
+    east.promote(2);
+    east.create("orders");
+    exchangeCatalogs(east, home);
+    var separateUntil = IndexOrigin.newBuilder().setEpoch(2).build();
+    east.update(
+        transaction ->
+            transaction.putIndex(
+                east.getIndex("orders").toBuilder().setSeparateUntil(separateUntil).build()));
+    assertThat(east.getIndex("orders").getMergedUuidsList()).containsExactly(hiddenUuid);
+    east.deleteIndex("orders");
+    storeFinalCommits(east);
+    execute(
+        east,
+        SnapshotCommand.newBuilder()
+            .setStartRestore(
+                StartRestore.newBuilder()
+                    .setId(1)
+                    .setSnapshot("orders")
+                    .setTarget("orders")
+                    .setAllowsPartial(true)));
+    finishRestores(east);
+
+    assertThat(east.getIndex("orders").getFormerUuidsList()).contains(hiddenUuid);
+    assertThat(east.getIndex("orders").getSeparateUntil()).isEqualTo(separateUntil);
   }
 
   @Test
