@@ -74,10 +74,12 @@ final class LocalDataChecker {
   /**
    * A user's deletion of the stream or index {@code name}.
    *
+   * @param version the state version that it gets if it commits
    * @param heldMarks the writes that its cluster held
    */
   private record Deletion(
       ClusterInfo cluster,
+      long version,
       String name,
       Map<Long, IndexInfo> indicesByUuid,
       Map<ShardId, HighWaterMarks> heldMarks) {
@@ -124,7 +126,12 @@ final class LocalDataChecker {
               ? command.getDeleteStream()
               : requireNonNull(deleted.get(command.getDeleteIndex())).getName();
       var deletion =
-          new Deletion(before.cluster(), name, deleted, Map.copyOf(process.region.committedMarks));
+          new Deletion(
+              before.cluster(),
+              after.version(),
+              name,
+              deleted,
+              Map.copyOf(process.region.committedMarks));
       deletions.add(deletion);
       process.runAfterCommit(() -> committedDeletions.add(deletion));
     } else if (!Leadership.isLeader(after.cluster())) {
@@ -189,6 +196,7 @@ final class LocalDataChecker {
             .forEach(document -> uuidsBySource.put(document.source(), index.getUuid()));
       }
     }
+    deletions.removeIf(this::isDiscarded);
     // What a follower wrote and then deleted with its local index has no effect elsewhere.
     writes.removeIf(
         write ->
@@ -216,6 +224,21 @@ final class LocalDataChecker {
             () -> "no request explains the loss of " + write);
       }
     }
+  }
+
+  /** Returns whether a deposed controller ran {@code deletion}, so that it never took effect. */
+  private boolean isDiscarded(Deletion deletion) {
+    MetadataLog log = world.getRegion(deletion.cluster.getName()).metadata;
+    if (committedDeletions.contains(deletion)) {
+      return false;
+    }
+    ClusterState state = log.getState(Math.min(deletion.version, log.getLatestState().version()));
+    return deletion.indicesByUuid.values().stream()
+        .allMatch(
+            deleted -> {
+              IndexInfo index = state.findIndex(deleted.getUuid());
+              return index != null && index.hasFollow() == deleted.hasFollow();
+            });
   }
 
   /** A deleted index returns only with a later leader's write, or from an unfollowed copy. */
