@@ -1,6 +1,7 @@
 package dev.convoy.model;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the client's id, or null for a generated one
  * @param ifSeqNo the expected sequence number of the current document, or {@link #UNCONDITIONAL}
  * @param externalVersion the {@code _version} that the client chose, or null
+ * @param dynamicTemplates by path, the name of the dynamic template that maps it if it is new
  * @param checkedMillis see {@link #toIdCheck}
  * @param allowsIncomplete see {@link #allowIncomplete}
  */
@@ -23,6 +25,7 @@ public record WriteItem(
     int sourceOffset,
     int sourceLength,
     @Nullable ExternalVersion externalVersion,
+    Map<String, String> dynamicTemplates,
     long checkedMillis,
     boolean allowsIncomplete) {
   public static final long UNCONDITIONAL = -1;
@@ -47,6 +50,7 @@ public record WriteItem(
         sourceOffset,
         sourceLength,
         null,
+        Map.of(),
         ANY_TIMESTAMP,
         false);
   }
@@ -58,7 +62,7 @@ public record WriteItem(
    */
   public WriteItem toIdCheck(long millis) {
     return new WriteItem(
-        type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0, null, millis, false);
+        type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0, null, Map.of(), millis, false);
   }
 
   /** Returns this write with a condition that does not wait for a former leader's tail. */
@@ -72,6 +76,7 @@ public record WriteItem(
         sourceOffset,
         sourceLength,
         externalVersion,
+        dynamicTemplates,
         checkedMillis,
         true);
   }
@@ -88,6 +93,24 @@ public record WriteItem(
             sourceOffset,
             sourceLength,
             version,
+            dynamicTemplates,
+            checkedMillis,
+            allowsIncomplete);
+  }
+
+  public WriteItem withDynamicTemplates(Map<String, String> namesByPath) {
+    return namesByPath.isEmpty()
+        ? this
+        : new WriteItem(
+            type,
+            id,
+            ifSeqNo,
+            ifPrimaryTerm,
+            buffer,
+            sourceOffset,
+            sourceLength,
+            externalVersion,
+            namesByPath,
             checkedMillis,
             allowsIncomplete);
   }

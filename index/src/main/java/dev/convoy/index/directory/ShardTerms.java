@@ -2,6 +2,7 @@ package dev.convoy.index.directory;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.mapping.Conversion;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
@@ -33,8 +34,13 @@ final class ShardTerms {
     Mapping parsedMapping = Mapping.parse(mapping == null ? "" : mapping.json());
     parsedMapping.listDisabledObjectNames().forEach(name -> uncovered.add(name + "."));
     for (MappedField field : parsedMapping.listFields()) {
-      (field.type() == FieldType.KEYWORD && field.indexed() ? covered : uncovered)
+      (field.type() == FieldType.KEYWORD && field.indexed() && field.isVerbatim()
+              ? covered
+              : uncovered)
           .add(field.name());
+      if (field.conversion() instanceof Conversion.Flattened) {
+        uncovered.add(field.name() + ".");
+      }
     }
     var multiValued = new HashSet<String>();
     long minTimestamp = Long.MAX_VALUE;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * mapping change does not alter what an earlier operation indexes.
  *
  * @param quoted whether the value is the content of a JSON string
- * @param pathBucket separates the statistics of values that have no targets
+ * @param pathBucket separates the statistics of values that have no targets. See {@link #ofMember}
+ *     for its other use.
  */
 public record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) {
   private static final int PATH_BUCKET_COUNT = 509;
@@ -30,6 +31,15 @@ public record Binding(Role role, boolean quoted, int pathBucket, List<Target> ta
     targets.add(new Target(field, level));
     field.multiFields().forEach(multiField -> targets.add(new Target(multiField, level)));
     return new Binding(role, quoted, 0, List.copyOf(targets));
+  }
+
+  /**
+   * Binds a whole JSON member, from its name to the end of its value, to a flattened field.
+   *
+   * @param fieldComponentCount how many dotted components of the name belong to the field's path
+   */
+  static Binding ofMember(MappedField field, int fieldComponentCount, FeatureLevel level) {
+    return new Binding(Role.VALUE, false, fieldComponentCount, List.of(new Target(field, level)));
   }
 
   static Binding ofUnindexed(int pathHash, boolean quoted) {
@@ -64,6 +74,7 @@ public record Binding(Role role, boolean quoted, int pathBucket, List<Target> ta
   /** Returns whether {@link ValueConverter#convertNumber} serves the only target, {@code field}. */
   public boolean takesNumbers(MappedField field) {
     return targets.getFirst().coerce
+        && field.isVerbatim()
         && field.rounding() instanceof Rounding.Exact
         && (field.type().isIntegral() || field.type().isFloatingPoint() || role != Role.VALUE);
   }

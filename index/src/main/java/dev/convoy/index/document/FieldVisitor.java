@@ -1,6 +1,7 @@
 package dev.convoy.index.document;
 
 import dev.convoy.index.mapping.MappedField;
+import org.apache.lucene.geo.GeoEncodingUtils;
 
 /**
  * Receives a document's indexable values in source order, once per field and multi-field. A field
@@ -24,6 +25,14 @@ public interface FieldVisitor {
 
   /** Receives an integer, epoch milliseconds, 0 or 1, or {@code FieldType.encodeDouble}. */
   void visitLong(MappedField field, long value);
+
+  /** Receives a point in degrees, and by default passes it to {@link #visitGeoPoint}. */
+  default void visitCoordinates(MappedField field, double latitude, double longitude) {
+    visitGeoPoint(
+        field,
+        GeoEncodingUtils.encodeLatitude(latitude),
+        GeoEncodingUtils.encodeLongitude(longitude));
+  }
 
   /** Receives coordinates as Lucene's {@code GeoEncodingUtils} encodes them. */
   void visitGeoPoint(MappedField field, int latitude, int longitude);

@@ -91,4 +91,18 @@ public final class IsoTimestamps {
     }
     return (text[start] == '+' ? 1 : -1) * (hours * 60 + minutes);
   }
+
+  /** Returns the nanoseconds that {@link #parseMillis} drops, or -1 if that finds no timestamp. */
+  static int parseSubMillis(byte[] text, int start, int end) {
+    if (parseMillis(text, start, end) == INVALID) {
+      return -1;
+    }
+    int dot = start + "2026-03-14T08:15:00".length();
+    int digitEnd = dot < end && text[dot] == '.' ? Digits.skipDigits(text, dot + 1, end) : dot;
+    int nanos = 0;
+    for (int offset = dot + 4; offset <= dot + 9; offset++) {
+      nanos = 10 * nanos + (offset < digitEnd ? text[offset] - '0' : 0);
+    }
+    return nanos;
+  }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.index.document;
 
 import dev.convoy.index.document.Binding.Role;
+import dev.convoy.index.mapping.Conversion;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
@@ -38,6 +39,11 @@ final class StructureParser {
   private final boolean skipsViolations;
   private final ObjectNode dynamicFields = Json.MAPPER.createObjectNode();
   private int timestampCount;
+
+  /** The offset of the current member's name, and the number of its dotted components. */
+  private int memberStart;
+
+  private int memberComponentCount;
 
   /** Serves the elements of an array, since a binding grows with the number of multi-fields. */
   private @Nullable Binding lastBinding;
@@ -93,6 +99,7 @@ final class StructureParser {
 
   private void parseObject(ObjectField object) {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      memberStart = getTokenOffset();
       parser.nextToken();
       document.hasDocCount |= object.name().isEmpty() && name.equals("_doc_count");
       List<String> names;
@@ -102,6 +109,7 @@ final class StructureParser {
         skipViolatingValue(object.name(), invalidName);
         continue;
       }
+      memberComponentCount = names.size();
       parseProperty(object, names);
     }
   }
@@ -111,7 +119,12 @@ final class StructureParser {
     String path = parent.resolvePath(names.getFirst());
     MappedField field = mapping.findField(path);
     ObjectField object = mapping.findObject(path);
-    if (field != null && names.size() == 1) {
+    if (field != null && field.isAlias()) {
+      skipViolatingValue(
+          path, Mapping.createParsingError("Cannot write to the field alias [" + path + "]"));
+    } else if (field != null && field.conversion() instanceof Conversion.Flattened) {
+      parseFlattenedMember(field, memberComponentCount - names.size() + 1);
+    } else if (field != null && names.size() == 1) {
       parseFieldValue(field);
     } else if (field != null) {
       // Such a null maps nothing, so it can precede the field in a stored document.
@@ -128,6 +141,25 @@ final class StructureParser {
     } else {
       parseProperty(object, names.subList(1, names.size()));
     }
+  }
+
+  private void parseFlattenedMember(MappedField field, int fieldComponentCount) {
+    boolean isString = parser.hasToken(JsonToken.VALUE_STRING);
+    parser.skipChildren();
+    int start = getTokenOffset();
+    int end =
+        isString
+            ? ValueScanner.findStringEnd(document.buffer, start + 1, document.sourceEnd) + 1
+            : start + parser.getStringLength();
+    // The end of a malformed string is unknown; the parser fails at the next token.
+    if (end > start) {
+      addValue(
+          new BoundValue(Binding.ofMember(field, fieldComponentCount, level), memberStart, end));
+    }
+  }
+
+  private int getTokenOffset() {
+    return document.sourceStart + (int) parser.currentTokenLocation().getByteOffset();
   }
 
   private void parseObjectValue(ObjectField object) {
@@ -343,7 +375,7 @@ final class StructureParser {
   }
 
   private BoundValue locateValue(Binding binding) {
-    int start = document.sourceStart + (int) parser.currentTokenLocation().getByteOffset();
+    int start = getTokenOffset();
     // The end of a malformed string is -1; the parser then fails at the next token.
     int end =
         binding.quoted()

@@ -5,17 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.index.document.Binding.Role;
 import dev.convoy.index.document.Binding.Target;
 import dev.convoy.index.mapping.Analyzers;
+import dev.convoy.index.mapping.Conversion;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
-import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +133,9 @@ public final class ValueConverter {
       FieldVisitor visitor) {
     String nullValue = field.nullValue();
     try {
-      if (unescaped != null) {
+      if (field.conversion() instanceof Conversion.Flattened) {
+        convertMember(field, target, binding, text, start, end, visitor);
+      } else if (unescaped != null) {
         convertForField(field, target, binding, unescaped.bytes, 0, unescaped.length, visitor);
       } else if (binding.quoted() || text[start] != 'n') {
         convertForField(field, target, binding, text, start, end, visitor);
@@ -145,7 +148,10 @@ public final class ValueConverter {
       }
     } catch (MalformedValueException e) {
       // A null is valid even if the mapping's null_value is not.
-      boolean isNull = !binding.quoted() && text[start] == 'n';
+      boolean isNull =
+          !binding.quoted()
+              && text[start] == 'n'
+              && !(field.conversion() instanceof Conversion.Flattened);
       if (validating && (isRequiredTimestamp(field) || !(ignoresMalformed.test(field) || isNull))) {
         String preview = new String(text, start, Math.min(end - start, MAX_PREVIEW_BYTES), UTF_8);
         ConvoyException error =
@@ -175,8 +181,7 @@ public final class ValueConverter {
       case KEYWORD -> {
         if (end - start <= target.ignoreAbove()
             || new String(text, start, end - start, UTF_8).length() <= target.ignoreAbove()) {
-          checkTermLength(field, end - start);
-          visitor.visitKeyword(field, text, start, end - start);
+          convertKeyword(field, text, start, end, visitor);
         }
       }
       case IP -> {
@@ -200,7 +205,10 @@ public final class ValueConverter {
         }
       }
       default -> {
-        boolean isNumber = field.type() != FieldType.DATE && field.type() != FieldType.BOOLEAN;
+        boolean isNumber =
+            field.type() != FieldType.DATE
+                && field.type() != FieldType.BOOLEAN
+                && !field.isHidden();
         if (isNumber && binding.quoted() && !target.coerce()) {
           throw new MalformedValueException("a string is not allowed when [coerce] is false");
         }
@@ -216,10 +224,73 @@ public final class ValueConverter {
     }
   }
 
+  private static void convertKeyword(
+      MappedField field, byte[] text, int start, int end, FieldVisitor visitor) {
+    if (field.isVerbatim()) {
+      checkTermLength(field, end - start);
+      visitor.visitKeyword(field, text, start, end - start);
+      return;
+    }
+    String value = new String(text, start, end - start, UTF_8);
+    if (field.conversion() instanceof Conversion.Normalized normalizer) {
+      byte[] term = encodeTerm(normalizer.normalize(value));
+      visitor.visitKeyword(field, term, 0, term.length);
+    } else if (!value.equals(field.findConstant())) {
+      throw new MalformedValueException(
+          "a [constant_keyword] accepts only its value [" + field.findConstant() + "]");
+    }
+  }
+
+  /** Visits all terms or none. */
+  private static void convertMember(
+      MappedField field,
+      Target target,
+      Binding binding,
+      byte[] text,
+      int start,
+      int end,
+      FieldVisitor visitor) {
+    List<byte[]> terms = new ArrayList<>();
+    try {
+      for (FlattenedMember.Leaf leaf : FlattenedMember.listLeaves(binding, text, start, end)) {
+        if (leaf.value().length() <= target.ignoreAbove()) {
+          terms.add(encodeTerm(new Conversion.Flattened(leaf.key()).toTerm(leaf.value())));
+          terms.add(encodeTerm(new Conversion.Flattened("").toTerm(leaf.value())));
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      throw new MalformedValueException(e.getMessage());
+    }
+    terms.forEach(term -> visitor.visitKeyword(field, term, 0, term.length));
+  }
+
+  /** An immense term is malformed here, because the value's own length does not reveal it. */
+  private static byte[] encodeTerm(String term) {
+    byte[] bytes = term.getBytes(UTF_8);
+    if (bytes.length > IndexWriter.MAX_TERM_LENGTH) {
+      throw new MalformedValueException(
+          "a term of %d bytes exceeds the limit of %d"
+              .formatted(bytes.length, IndexWriter.MAX_TERM_LENGTH));
+    }
+    return bytes;
+  }
+
+  private static long parseNanos(MappedField field, byte[] text, int start, int end, long millis) {
+    int subMillis =
+        field.dateFormat().isIsoFirst() ? IsoTimestamps.parseSubMillis(text, start, end) : -1;
+    return Conversion.NanosDate.toNanos(
+        millis,
+        subMillis >= 0
+            ? subMillis
+            : field
+                .dateFormat()
+                .parseSubMillis(new String(text, start, end - start, UTF_8), false));
+  }
+
   private long parseStoredLong(MappedField field, Target target, byte[] text, int start, int end) {
     FieldType type = field.type();
     try {
-      if (type == FieldType.DATE) {
+      if (type == FieldType.DATE || field.isHidden()) {
         long millis =
             parseDate(field, text, start, end, target.revisedRules(), target.checksZoneName());
         // A replay is looked up by the value of EventTimestamps, which has no feature level.
@@ -233,7 +304,11 @@ public final class ValueConverter {
         if (validating && field.dateFormat().hasZoneName()) {
           recordIfMisread(field, new String(text, start, end - start, UTF_8), millis);
         }
-        return millis;
+        if (field.isVerbatim()) {
+          return millis;
+        }
+        Conversion.NanosDate.checkRange(millis);
+        return field.isHidden() ? parseNanos(field, text, start, end, millis) : millis;
       }
       if (type == FieldType.BOOLEAN) {
         return parseBoolean(text, start, end);
@@ -327,10 +402,7 @@ public final class ValueConverter {
     if (hasFirstCoordinate || !(Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180)) {
       return hasFirstCoordinate;
     }
-    visitor.visitGeoPoint(
-        field,
-        GeoEncodingUtils.encodeLatitude(latitude),
-        GeoEncodingUtils.encodeLongitude(longitude));
+    visitor.visitCoordinates(field, latitude, longitude);
     return true;
   }
 

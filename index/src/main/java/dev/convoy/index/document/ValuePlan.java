@@ -77,7 +77,7 @@ final class ValuePlan {
       return GENERIC;
     }
     MappedField field = mapping.getField(binding.targets().getFirst().ordinal());
-    Kind kind = selectKind(binding, field, template);
+    Kind kind = field.isVerbatim() ? selectKind(binding, field, template) : Kind.GENERIC;
     InlineTerm[] terms = NO_TERMS;
     if (kind == Kind.KEYWORD || kind == Kind.TEXT) {
       terms = parseTerms(template, kind == Kind.TEXT);

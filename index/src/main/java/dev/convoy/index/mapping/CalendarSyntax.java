@@ -94,6 +94,19 @@ record CalendarSyntax(DateTimeFormatter parser, DateTimeFormatter printer, Valid
     return printer.format(Instant.ofEpochMilli(epochMillis).atZone(zone));
   }
 
+  @Override
+  public int parseSubMillis(String text, boolean roundUp) {
+    TemporalAccessor present = parser.parseUnresolved(text, new ParsePosition(0));
+    long nanos =
+        present.isSupported(NANO_OF_SECOND) ? present.getLong(NANO_OF_SECOND) : roundUp ? -1 : 0;
+    return (int) Math.floorMod(nanos, Conversion.NanosDate.NANOS_PER_MILLI);
+  }
+
+  @Override
+  public String formatNanos(long epochNanos, ZoneId zone) {
+    return printer.format(Instant.EPOCH.plusNanos(epochNanos).atZone(zone));
+  }
+
   private LocalDate resolveDate(TemporalAccessor parsed) {
     LocalDate date =
         LocalDate.of(

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class DateFormat {
   public static final DateFormat DEFAULT = of("strict_date_optional_time||epoch_millis");
 
+  static final DateFormat DEFAULT_NANOS = of("strict_date_optional_time_nanos||epoch_millis");
+
   private static final int MAX_SECTION_DEPTH = 64;
 
   private final String pattern;
@@ -141,6 +143,24 @@ public final class DateFormat {
       throw ConvoyException.illegalArgument(
           "format [%s] cannot show the date [%d]".formatted(pattern, epochMillis));
     }
+  }
+
+  /** Like {@link #formatMillis(long, ZoneId)}. The format decides how many digits it shows. */
+  public String formatNanos(long epochNanos, ZoneId zone) {
+    var _ = formatMillis(Math.floorDiv(epochNanos, Conversion.NanosDate.NANOS_PER_MILLI), zone);
+    return alternatives.getFirst().formatNanos(epochNanos, zone);
+  }
+
+  /**
+   * Returns the nanoseconds that {@link #parseMillis} drops from {@code text}, or 0 if it fails.
+   */
+  public int parseSubMillis(String text, boolean roundUp) {
+    for (DateSyntax syntax : alternatives) {
+      if (syntax.tryParseMillis(text, ZoneOffset.UTC, roundUp).isPresent()) {
+        return syntax.parseSubMillis(text, roundUp);
+      }
+    }
+    return 0;
   }
 
   /** Like {@link #parseMillis(String, ZoneId, boolean)}, but returns nothing for invalid text. */

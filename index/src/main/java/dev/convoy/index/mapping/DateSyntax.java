@@ -12,6 +12,15 @@ interface DateSyntax {
 
   String formatMillis(long epochMillis, ZoneId zone);
 
+  /** Returns the nanoseconds within the millisecond of {@code text}, which must be valid. */
+  default int parseSubMillis(String text, boolean roundUp) {
+    return 0;
+  }
+
+  default String formatNanos(long epochNanos, ZoneId zone) {
+    return formatMillis(Math.floorDiv(epochNanos, Conversion.NanosDate.NANOS_PER_MILLI), zone);
+  }
+
   /** Returns whether {@link #applyZoneName} can change or refuse a value. */
   default boolean hasZoneName() {
     return false;

@@ -32,8 +32,8 @@ final class DateSyntaxCompiler {
   private static final String ANY_ZONE = "[XXX][X][VV]";
 
   private static final Pattern LITERAL_OR_FIELD = Pattern.compile("'[^']*+'|([a-zA-Z])\\1*+");
-  private static final DateSyntax STRICT_ISO = createIsoSyntax(true);
-  private static final DateSyntax LENIENT_ISO = createIsoSyntax(false);
+  private static final CalendarSyntax STRICT_ISO = createIsoSyntax(true);
+  private static final CalendarSyntax LENIENT_ISO = createIsoSyntax(false);
 
   /** The names of the initial feature level. Logged records depend on these exact patterns. */
   private static final Map<String, String> INITIAL_PATTERNS =
@@ -125,7 +125,9 @@ final class DateSyntaxCompiler {
       case "" -> throw new IllegalArgumentException("a pattern is empty");
       case "epoch_millis" -> new EpochSyntax(0);
       case "epoch_second" -> new EpochSyntax(3);
-      case "date_optional_time", "date_optional_time_nanos", "date_time", "iso8601" ->
+      case "date_optional_time_nanos" ->
+          withNanosPrinter(name.startsWith(STRICT_PREFIX) ? STRICT_ISO : LENIENT_ISO);
+      case "date_optional_time", "date_time", "iso8601" ->
           name.startsWith(STRICT_PREFIX) ? STRICT_ISO : LENIENT_ISO;
       default -> null;
     };
@@ -238,7 +240,15 @@ final class DateSyntaxCompiler {
         .withResolverStyle(ResolverStyle.STRICT);
   }
 
-  private static DateSyntax createIsoSyntax(boolean strict) {
+  private static DateSyntax withNanosPrinter(CalendarSyntax iso) {
+    DateTimeFormatterBuilder printer =
+        startFormatter("uuuu-MM-dd'T'HH:mm:ss")
+            .appendFraction(NANO_OF_SECOND, 3, 9, true)
+            .appendPattern("XXX");
+    return new CalendarSyntax(iso.parser(), finishFormatter(printer), iso.validation());
+  }
+
+  private static CalendarSyntax createIsoSyntax(boolean strict) {
     var builder = new DateTimeFormatterBuilder();
     builder.appendValue(YEAR, strict ? 4 : 1, 4, SignStyle.NORMAL);
     List<ChronoField> fields =

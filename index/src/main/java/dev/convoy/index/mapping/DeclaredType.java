@@ -1,6 +1,7 @@
 package dev.convoy.index.mapping;
 
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A type name whose values are indexed as those of another {@link FieldType}. */
@@ -8,8 +9,12 @@ enum DeclaredType {
   /** Has no column, so it is neither searched nor aggregated. */
   BINARY(FieldType.KEYWORD),
 
-  /** Only without {@code value}, which would stand for documents that lack the field. */
+  /** Without {@code value} it is a plain keyword. */
   CONSTANT_KEYWORD(FieldType.KEYWORD),
+  DATE_NANOS(FieldType.DATE),
+  /** OpenSearch's name for {@link #FLATTENED}. */
+  FLAT_OBJECT(FieldType.KEYWORD),
+  FLATTENED(FieldType.KEYWORD),
   HALF_FLOAT(FieldType.FLOAT),
   MATCH_ONLY_TEXT(FieldType.TEXT),
   SCALED_FLOAT(FieldType.DOUBLE),
@@ -41,7 +46,14 @@ enum DeclaredType {
   boolean allowsParameter(String parameter) {
     return switch (this) {
       case BINARY, CONSTANT_KEYWORD -> parameter.equals("type") || parameter.equals("meta");
-      case HALF_FLOAT, MATCH_ONLY_TEXT, SCALED_FLOAT, WILDCARD -> true;
+      case FLAT_OBJECT, FLATTENED ->
+          Set.of("type", "meta", "index", "ignore_above", MappingNormalizer.SOURCE_HINT)
+              .contains(parameter);
+      case DATE_NANOS, HALF_FLOAT, MATCH_ONLY_TEXT, SCALED_FLOAT, WILDCARD -> true;
     };
+  }
+
+  boolean isFlattened() {
+    return this == FLAT_OBJECT || this == FLATTENED;
   }
 }

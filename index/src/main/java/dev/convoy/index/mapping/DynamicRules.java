@@ -174,6 +174,10 @@ public final class DynamicRules {
     for (JsonNode namedTemplate : templates) {
       JsonNode template = namedTemplate.iterator().next();
       requireObject("dynamic_templates.mapping", template.path("mapping"));
+      if (MappingNormalizer.getTypeName(template.path("mapping"))
+          .equals(MappingNormalizer.ALIAS_TYPE)) {
+        throw createParsingError("a dynamic template cannot map an [alias]");
+      }
       for (var entry : template.properties()) {
         boolean isCondition = CONDITIONS.contains(entry.getKey()) && entry.getValue().isString();
         if (!isCondition && !entry.getKey().equals("mapping")) {

@@ -1,6 +1,7 @@
 package dev.convoy.index.mapping;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.OptionalLong;
@@ -28,5 +29,23 @@ record EpochSyntax(int unitExponent) implements DateSyntax {
   @Override
   public String formatMillis(long epochMillis, ZoneId zone) {
     return BigDecimal.valueOf(epochMillis, unitExponent).stripTrailingZeros().toPlainString();
+  }
+
+  @Override
+  public int parseSubMillis(String text, boolean roundUp) {
+    BigDecimal nanos = new BigDecimal(text).movePointRight(unitExponent + 6);
+    if (roundUp && text.indexOf('.') < 0) {
+      nanos = nanos.add(BigDecimal.TEN.pow(unitExponent + 6)).subtract(BigDecimal.ONE);
+    }
+    return nanos
+        .setScale(0, RoundingMode.FLOOR)
+        .toBigInteger()
+        .mod(BigInteger.TEN.pow(6))
+        .intValue();
+  }
+
+  @Override
+  public String formatNanos(long epochNanos, ZoneId zone) {
+    return BigDecimal.valueOf(epochNanos, unitExponent + 6).stripTrailingZeros().toPlainString();
   }
 }

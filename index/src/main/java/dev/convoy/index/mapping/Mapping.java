@@ -19,12 +19,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** An index's field definitions. Immutable. Invalid input throws a 400 {@link ConvoyException}. */
 public final class Mapping {
@@ -68,7 +71,9 @@ public final class Mapping {
   private final String json;
   private final Map<String, MappedField> fieldsByName = new HashMap<>();
   private final Map<String, ObjectField> objectsByName = new HashMap<>();
-  private final List<String> flattenedNames = new ArrayList<>();
+  private final Map<String, String> pathsByAlias = new TreeMap<>();
+  private final Map<String, MappedField> aliasesByName = new HashMap<>();
+  private final List<MappedField> flattenedFields = new ArrayList<>();
   private final List<MappedField> fields;
   private final int maxMultiFieldCount;
 
@@ -79,6 +84,7 @@ public final class Mapping {
     var ordinals = new HashMap<String, Integer>();
     leadingNames.forEach(name -> ordinals.put(name, ordinals.size()));
     addObject("", root, Dynamic.TRUE, ordinals);
+    pathsByAlias.forEach(this::addAlias);
     this.fields =
         fieldsByName.values().stream()
             .sorted(Comparator.comparingInt(MappedField::ordinal))
@@ -160,7 +166,7 @@ public final class Mapping {
   /** Checks the field count and the object depth against flat index settings. */
   public void checkLimits(Map<String, String> settings) {
 
-    checkFieldCount(fields.size() + objectsByName.size() - 1, settings);
+    checkFieldCount(listVisibleFields().size() + objectsByName.size() - 1, settings);
     int depthLimit = Integer.parseInt(settings.getOrDefault(DEPTH_LIMIT_SETTING, "20"));
     for (String name : objectsByName.keySet()) {
       if (!name.isEmpty() && splitPath(name).size() >= depthLimit) {
@@ -169,6 +175,22 @@ public final class Mapping {
                 .formatted(depthLimit, name));
       }
     }
+  }
+
+  /**
+   * Throws a 400 if an alias or a normalizer names nothing. One layer of a template need not pass,
+   * because another can supply the name.
+   */
+  public void checkReferences() {
+    pathsByAlias.forEach(
+        (name, path) -> {
+          if (!aliasesByName.containsKey(name)) {
+            throw createParsingError(
+                "the [path] [%s] of alias [%s] must name a field that is no object and no alias"
+                    .formatted(path, name));
+          }
+        });
+    Normalizers.checkDefined(root);
   }
 
   /**
@@ -199,7 +221,7 @@ public final class Mapping {
   /** Returns a parameter of a leaf field's definition, or a missing node. */
   public JsonNode getParameter(MappedField field, String name) {
     JsonNode definition = root;
-    for (String component : splitPath(field.name())) {
+    for (String component : splitPath(getDeclaredName(field))) {
       definition =
           definition.path(definition.has("fields") ? "fields" : "properties").path(component);
     }
@@ -217,19 +239,54 @@ public final class Mapping {
             && getParameter(field, "ignore_malformed").isMissingNode());
   }
 
-  /** Returns the leaf field or multi-field with this full dotted name. */
+  /** Returns the leaf field, multi-field, alias or flattened key with this full dotted name. */
   public @Nullable MappedField findField(String name) {
-    return fieldsByName.get(name);
+    MappedField field = fieldsByName.get(name);
+    return field != null ? field : findDerivedField(name);
+  }
+
+  /** Returns the name of the column that a request's {@code name} reads. */
+  public String resolveColumn(String name) {
+    MappedField field = findField(name);
+    return field == null ? name : field.columnName();
+  }
+
+  /** Returns the fields, multi-fields and aliases that a pattern can select. */
+  public List<MappedField> listVisibleFields() {
+    return Stream.concat(
+            fields.stream(),
+            pathsByAlias.keySet().stream()
+                .flatMap(name -> Stream.ofNullable(aliasesByName.get(name))))
+        .filter(field -> !field.isHidden())
+        .toList();
+  }
+
+  /**
+   * Returns a mapping under which each unmapped path of {@code namesByPath} gets the dynamic
+   * template of that name, whatever its conditions are. Returns this one if all are mapped.
+   */
+  public Mapping preferTemplates(Map<String, String> namesByPath) {
+    ArrayNode templates = Json.MAPPER.createArrayNode();
+    namesByPath.forEach(
+        (path, name) -> {
+          if (findField(path) == null && findObject(path) == null) {
+            templates
+                .addObject()
+                .putObject(name)
+                .put("path_match", path)
+                .set("mapping", findTemplate(path, name));
+          }
+        });
+    if (templates.isEmpty()) {
+      return this;
+    }
+    root.path("dynamic_templates").forEach(templates::add);
+    ObjectNode copy = Json.MAPPER.createObjectNode().setAll((ObjectNode) root);
+    return new Mapping(copy.set("dynamic_templates", templates), listFieldNames());
   }
 
   public @Nullable ObjectField findObject(String name) {
     return objectsByName.get(name);
-  }
-
-  /** Returns whether {@code name} is a {@code flattened} field or one of its keys. */
-  public boolean isInFlattenedField(String name) {
-    return flattenedNames.stream()
-        .anyMatch(parent -> name.equals(parent) || name.startsWith(parent + "."));
   }
 
   public ObjectField getRootObject() {
@@ -282,11 +339,21 @@ public final class Mapping {
     String typeName = MappingNormalizer.getTypeName(definition);
     boolean isNewType =
         DeclaredType.findByJsonName(typeName) != null
-            || MappingNormalizer.UNINDEXED_OBJECT_TYPES.contains(typeName);
-    if (isNewType || definition.has(MappingNormalizer.SOURCE_HINT)) {
+            || typeName.equals(MappingNormalizer.NESTED_TYPE)
+            || typeName.equals(MappingNormalizer.ALIAS_TYPE);
+    String newName =
+        isNewType
+            ? typeName
+            : Stream.of(
+                    MappingNormalizer.SOURCE_HINT,
+                    Normalizers.PARAMETER,
+                    Normalizers.FILTERS_PARAMETER)
+                .filter(definition::has)
+                .findFirst()
+                .orElse(null);
+    if (newName != null) {
       throw ConvoyException.illegalArgument(
-          "[%s] is not available until every node has been upgraded"
-              .formatted(isNewType ? typeName : MappingNormalizer.SOURCE_HINT));
+          "[%s] is not available until every node has been upgraded".formatted(newName));
     }
     definition.path("properties").forEach(Mapping::checkEarlierTypes);
     definition.path("fields").forEach(Mapping::checkEarlierTypes);
@@ -332,14 +399,14 @@ public final class Mapping {
             dynamic,
             definition.path("enabled").asBoolean(true)
                 && MappingNormalizer.getTypeName(definition).equals("object"));
-    if (MappingNormalizer.getTypeName(definition).equals("flattened")) {
-      flattenedNames.add(path);
-    }
     objectsByName.put(path, object);
     for (var entry : definition.path("properties").properties()) {
       String childPath = object.resolvePath(entry.getKey());
       if (MappingNormalizer.isObjectField(entry.getValue())) {
         addObject(childPath, entry.getValue(), dynamic, ordinals);
+      } else if (MappingNormalizer.getTypeName(entry.getValue())
+          .equals(MappingNormalizer.ALIAS_TYPE)) {
+        pathsByAlias.put(childPath, entry.getValue().path("path").asString());
       } else {
         addField(childPath, entry.getValue(), ordinals);
       }
@@ -354,26 +421,132 @@ public final class Mapping {
     }
     String typeName = definition.path("type").asString();
     boolean isBinary = DeclaredType.findByJsonName(typeName) == DeclaredType.BINARY;
+    Conversion conversion = createConversion(definition);
+    boolean isFlattened = conversion instanceof Conversion.Flattened;
+    boolean hasNanos = conversion instanceof Conversion.NanosDate;
     String analyzerName = definition.path("analyzer").asString(Analyzers.STANDARD);
     JsonNode format = definition.get("format");
     JsonNode nullValue = definition.get("null_value");
     var field =
         new MappedField(
             path,
+            path,
             ordinal,
             Objects.requireNonNull(DeclaredType.findIndexedType(typeName)),
             definition.path("index").asBoolean(!isBinary),
-            definition.path("doc_values").asBoolean(!isBinary),
+            definition.path("doc_values").asBoolean(!isBinary && !isFlattened),
             definition.path("ignore_above").asInt(isBinary ? 0 : Integer.MAX_VALUE),
-            format == null ? DateFormat.DEFAULT : DateFormat.of(format.asString()),
+            format != null
+                ? DateFormat.of(format.asString())
+                : hasNanos ? DateFormat.DEFAULT_NANOS : DateFormat.DEFAULT,
             analyzerName,
             definition.path("search_analyzer").asString(analyzerName),
             createRounding(definition),
+            conversion,
             definition.path("coerce").asBoolean(true),
             definition.path("ignore_malformed").asBoolean(false),
             nullValue == null ? null : MappingNormalizer.formatValue(nullValue),
             List.copyOf(multiFields));
+    if (hasNanos) {
+      field = addNanosColumn(field, ordinals);
+    } else if (isFlattened) {
+      flattenedFields.add(field);
+    }
     fieldsByName.put(path, field);
     return field;
+  }
+
+  /** Returns {@code field} with its hidden column as a further multi-field. */
+  private MappedField addNanosColumn(MappedField field, Map<String, Integer> ordinals) {
+    String name = field.name() + Conversion.NanosDate.SUFFIX;
+    int ordinal = ordinals.computeIfAbsent(name, _ -> ordinals.size());
+    MappedField hidden =
+        field.derive(
+            name,
+            name,
+            ordinal,
+            FieldType.LONG,
+            field.dateFormat(),
+            new Conversion.NanosDate(true),
+            List.of());
+    fieldsByName.put(name, hidden);
+    return field.derive(
+        field.name(),
+        field.name(),
+        field.ordinal(),
+        field.type(),
+        field.dateFormat(),
+        field.conversion(),
+        Stream.concat(field.multiFields().stream(), Stream.of(hidden)).toList());
+  }
+
+  private void addAlias(String name, String path) {
+    for (String suffix : List.of("", Conversion.NanosDate.SUFFIX)) {
+      MappedField target = fieldsByName.get(path + suffix);
+      if (target != null) {
+        MappedField alias =
+            target.derive(
+                name + suffix,
+                target.name(),
+                target.type(),
+                target.dateFormat(),
+                target.conversion());
+        aliasesByName.put(alias.name(), alias);
+        if (alias.conversion() instanceof Conversion.Flattened) {
+          flattenedFields.add(alias);
+        }
+      }
+    }
+  }
+
+  private @Nullable MappedField findDerivedField(String name) {
+    for (MappedField parent : flattenedFields) {
+      int length = parent.name().length();
+      if (name.length() > length + 1
+          && name.charAt(length) == '.'
+          && name.startsWith(parent.name())) {
+        return parent.derive(
+            name,
+            parent.columnName(),
+            parent.type(),
+            parent.dateFormat(),
+            new Conversion.Flattened(name.substring(length + 1)));
+      }
+    }
+    return aliasesByName.get(name);
+  }
+
+  private JsonNode findTemplate(String path, String name) {
+    for (JsonNode namedTemplate : root.path("dynamic_templates")) {
+      if (namedTemplate.has(name)) {
+        return namedTemplate.path(name).path("mapping");
+      }
+    }
+    throw createParsingError(
+        "Can't find dynamic template [%s] for field [%s]".formatted(name, path));
+  }
+
+  /** Returns the path of the definition that gives {@code field} its parameters. */
+  private static String getDeclaredName(MappedField field) {
+    String name = field.columnName();
+    return field.isHidden()
+        ? name.substring(0, name.length() - Conversion.NanosDate.SUFFIX.length())
+        : name;
+  }
+
+  private static Conversion createConversion(JsonNode definition) {
+    DeclaredType type = DeclaredType.findByJsonName(definition.path("type").asString());
+    if (type == DeclaredType.DATE_NANOS) {
+      return new Conversion.NanosDate(false);
+    }
+    if (type != null && type.isFlattened()) {
+      return new Conversion.Flattened("");
+    }
+    if (definition.has("value")) {
+      return new Conversion.Constant(definition.path("value").asString());
+    }
+    return definition.has(Normalizers.PARAMETER)
+        ? Normalizers.createConversion(definition)
+        : Conversion.NONE;
   }
 }

@@ -30,7 +30,11 @@ enum MappingMerger {
           Map.entry("analyzer", Analyzers.STANDARD),
           Map.entry("format", DateFormat.DEFAULT.getPattern()),
           Map.entry("scaling_factor", "<none>"),
-          Map.entry("null_value", "<none>"));
+          Map.entry("null_value", "<none>"),
+          Map.entry("value", "<none>"),
+          Map.entry("path", "<none>"),
+          Map.entry(Normalizers.PARAMETER, "<none>"),
+          Map.entry(Normalizers.FILTERS_PARAMETER, "<none>"));
 
   /** Returns the merged definition. It shares unchanged subtrees with the arguments. */
   JsonNode mergeField(String path, JsonNode current, JsonNode update) {

@@ -20,8 +20,10 @@ import tools.jackson.databind.node.StringNode;
  * parameters in one spelling, and {@code "type": "object"} only on objects without properties.
  */
 final class MappingNormalizer {
-  /** The content of these is only kept in the source, like that of a disabled object. */
-  static final Set<String> UNINDEXED_OBJECT_TYPES = Set.of("nested", "flattened");
+  /** The content of this type is only kept in the source, like that of a disabled object. */
+  static final String NESTED_TYPE = "nested";
+
+  static final String ALIAS_TYPE = "alias";
 
   /** Has no effect, because the source is always stored as it was sent. */
   static final String SOURCE_HINT = "synthetic_source_keep";
@@ -52,7 +54,7 @@ final class MappingNormalizer {
 
   static boolean isObjectField(JsonNode definition) {
     String typeName = getTypeName(definition);
-    return typeName.equals("object") || UNINDEXED_OBJECT_TYPES.contains(typeName);
+    return typeName.equals("object") || typeName.equals(NESTED_TYPE);
   }
 
   static String getTypeName(JsonNode definition) {
@@ -79,11 +81,10 @@ final class MappingNormalizer {
         result.set(entry.getKey(), value);
       }
     }
-    if (UNINDEXED_OBJECT_TYPES.contains(getTypeName(definition))) {
-      if (getTypeName(definition).equals("flattened") && result.has("properties")) {
-        throw createUnsupportedError(path, "flattened", "properties", result.get("properties"));
-      }
-    } else if (path.isEmpty() || result.has("properties")) {
+    if (getTypeName(definition).equals(NESTED_TYPE)) {
+      return result;
+    }
+    if (path.isEmpty() || result.has("properties")) {
       result.remove("type");
     } else {
       result.put("type", "object");
@@ -163,6 +164,16 @@ final class MappingNormalizer {
     String typeName = getTypeName(definition);
     FieldType type = DeclaredType.findIndexedType(typeName);
     DeclaredType declaredType = DeclaredType.findByJsonName(typeName);
+    boolean needsOwnValue =
+        typeName.equals(ALIAS_TYPE)
+            || declaredType == DeclaredType.DATE_NANOS
+            || (declaredType != null && declaredType.isFlattened());
+    if (needsOwnValue && !allowMultiFields) {
+      throw createParsingError("multi-field [" + path + "] cannot have type [" + typeName + "]");
+    }
+    if (typeName.equals(ALIAS_TYPE)) {
+      return normalizeAlias(path, definition);
+    }
     if (type == null) {
       throw createParsingError(
           "No handler for type [" + typeName + "] declared on field [" + path + "]");
@@ -172,10 +183,13 @@ final class MappingNormalizer {
       String name = entry.getKey();
       JsonNode value = entry.getValue();
       boolean isSupported =
-          name.equals("scaling_factor")
-              ? declaredType == DeclaredType.SCALED_FLOAT
-              : isSupported(type, name, value)
-                  && (declaredType == null || declaredType.allowsParameter(name));
+          switch (name) {
+            case "scaling_factor" -> declaredType == DeclaredType.SCALED_FLOAT;
+            case "value" -> declaredType == DeclaredType.CONSTANT_KEYWORD && value.isValueNode();
+            default ->
+                isSupported(type, name, value)
+                    && (declaredType == null || declaredType.allowsParameter(name));
+          };
       if (!isSupported || (name.equals("fields") && !allowMultiFields)) {
         throw createUnsupportedError(path, typeName, name, value);
       }
@@ -188,6 +202,16 @@ final class MappingNormalizer {
           "field [" + path + "] of type [scaled_float] requires [scaling_factor]");
     }
     return result;
+  }
+
+  private static ObjectNode normalizeAlias(String path, JsonNode definition) {
+    if (definition.size() != 2 || !definition.path("path").isString()) {
+      throw createParsingError("alias [" + path + "] takes exactly the parameter [path]");
+    }
+    return Json.MAPPER
+        .createObjectNode()
+        .put("type", ALIAS_TYPE)
+        .set("path", definition.get("path"));
   }
 
   static boolean takesIgnoreMalformed(FieldType type) {
@@ -204,7 +228,11 @@ final class MappingNormalizer {
       case "fields" -> type != FieldType.GEO_POINT;
       case "doc_values" -> type != FieldType.TEXT;
       case "null_value" -> value.isValueNode() && (type.isStoredAsTerm() || type.isStoredAsLong());
-      case "ignore_above", "eager_global_ordinals" -> type == FieldType.KEYWORD;
+      case "ignore_above",
+          "eager_global_ordinals",
+          Normalizers.PARAMETER,
+          Normalizers.FILTERS_PARAMETER ->
+          type == FieldType.KEYWORD;
       case "analyzer", "search_analyzer" -> type == FieldType.TEXT;
       case "norms" -> formatValue(value).equals(String.valueOf(type == FieldType.TEXT));
       case "format" -> type == FieldType.DATE;
@@ -218,6 +246,11 @@ final class MappingNormalizer {
     String text = formatValue(value);
     return switch (name) {
       case "type", "null_value" -> value;
+      case "value", Normalizers.PARAMETER -> StringNode.valueOf(text);
+      case Normalizers.FILTERS_PARAMETER -> {
+        var _ = Normalizers.getAnalyzer(text);
+        yield StringNode.valueOf(text);
+      }
       case "meta" -> requireObject(name, value);
       case SOURCE_HINT -> normalizeSourceHint(value);
       case "scaling_factor" -> {

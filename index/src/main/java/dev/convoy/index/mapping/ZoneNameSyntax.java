@@ -37,6 +37,16 @@ record ZoneNameSyntax(CalendarSyntax syntax) implements DateSyntax {
   }
 
   @Override
+  public int parseSubMillis(String text, boolean roundUp) {
+    return syntax.parseSubMillis(text, roundUp);
+  }
+
+  @Override
+  public String formatNanos(long epochNanos, ZoneId zone) {
+    return syntax.formatNanos(epochNanos, zone);
+  }
+
+  @Override
   public boolean hasZoneName() {
     return true;
   }

@@ -1,6 +1,7 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.mapping.Conversion;
 import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -8,6 +9,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.index.search.hit.SortKey;
 import dev.convoy.index.search.query.QuerySize;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -81,7 +83,10 @@ public final class FieldResolver {
     var resolver =
         new FieldResolver(newestFirst.stream().map(Mapping::parse).toList(), usesKeywordText);
     resolver.resolveDateFormats();
-    request.hits().sort().forEach(key -> resolver.listDefinitions(key.field()));
+    for (SortKey key : request.hits().sort()) {
+      resolver.listDefinitions(key.field());
+      resolver.listDefinitions(key.field() + Conversion.NanosDate.SUFFIX);
+    }
     Stream.ofNullable(request.hits().collapseField()).forEach(resolver::listDefinitions);
     resolver.validateRequest(request);
     return request.withResolution(resolver.definitions, request.aliases());
@@ -109,7 +114,7 @@ public final class FieldResolver {
    */
   private void resolveDateFormats() {
     for (Mapping mapping : newestFirst) {
-      for (MappedField field : mapping.listFields()) {
+      for (MappedField field : mapping.listVisibleFields()) {
         if (field.type() == FieldType.DATE && !field.dateFormat().equals(DateFormat.DEFAULT)) {
           var _ = listDefinitions(field.name());
         }

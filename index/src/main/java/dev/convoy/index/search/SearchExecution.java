@@ -161,7 +161,7 @@ public final class SearchExecution {
 
   private TopHits fetchDocuments() {
     return queue.fetchDocuments(
-        hit -> getShard(hit).snapshot, hit -> getShard(hit).plan.highlighter(), budget);
+        hit -> getShard(hit).snapshot, hit -> getShard(hit).plan.decorator(), budget);
   }
 
   private SearchPlan compilePlan(Mapping mapping) {

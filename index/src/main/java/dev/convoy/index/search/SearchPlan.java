@@ -5,7 +5,9 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.hit.FieldFetcher;
 import dev.convoy.index.search.hit.Highlighter;
+import dev.convoy.index.search.hit.HitDecorator;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.match.MatchPlan;
 import dev.convoy.index.search.query.QueryCompiler;
@@ -30,7 +32,7 @@ record SearchPlan(
     TimeBoundedQuery query,
     MatchPlan matches,
     HitPlan hits,
-    Highlighter highlighter,
+    HitDecorator decorator,
     long heapBytes,
     @Nullable ConvoyException rejection) {
   private static final SearchRequest COUNT_REQUEST =
@@ -83,7 +85,10 @@ record SearchPlan(
         new MatchPlan(query, request.hits().needsScores() || request.aggregations().needsScores()),
         new HitPlan(
             request.hits(), lookup, request.nowMillis(), request.searchAfter(), request.cursor()),
-        new Highlighter(request.body().path("highlight"), lookup.getMapping(), query.remainder()),
+        new HitDecorator(
+            new Highlighter(
+                request.body().path("highlight"), lookup.getMapping(), query.remainder()),
+            new FieldFetcher(request.body(), lookup.getMapping())),
         size.getByteCount(),
         rejection);
   }

@@ -40,8 +40,6 @@ public record SearchRequest(
   private static final int ALIASES_FLAG = 4;
   private static final int KEYWORD_TEXT_FLAG = 8;
   private static final int DEFAULT_COUNT_LIMIT = 10_000;
-  private static final List<String> EMPTY_ONLY_OPTIONS =
-      List.of("fields", "docvalue_fields", "script_fields");
 
   /** Throws a 400 for an invalid or unsupported option. */
   public static SearchRequest parse(JsonNode body, long nowMillis, @Nullable Hit cursor) {
@@ -67,10 +65,10 @@ public record SearchRequest(
             "fields",
             "docvalue_fields",
             "script_fields");
-    for (String key : EMPTY_ONLY_OPTIONS) {
-      if (options.has(key) && !(options.get(key).isContainer() && options.get(key).isEmpty())) {
-        throw Options.createError("[" + key + "] must be empty: use [_source] instead");
-      }
+    if (options.has("script_fields")
+        && !(options.get("script_fields").isContainer()
+            && options.get("script_fields").isEmpty())) {
+      throw Options.createError("[script_fields] must be empty, because there are no scripts");
     }
     SearchLimits.checkLimit(
         "[stored_fields] length",

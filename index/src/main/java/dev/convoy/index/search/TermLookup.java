@@ -3,8 +3,11 @@ package dev.convoy.index.search;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.directory.TermMatches;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +23,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param isWholeQuery whether the clause matches exactly the query's documents
  */
-public record TermLookup(TermMatches matches, boolean isWholeQuery) {
+public record TermLookup(String field, TermMatches matches, boolean isWholeQuery) {
   private static final int MAX_CLAUSE_COUNT = 3;
 
   /** After a clause with this few shards, another one would save less than its reads cost. */
@@ -46,13 +49,19 @@ public record TermLookup(TermMatches matches, boolean isWholeQuery) {
           directory.findMatches(clause.field, clause.values, budget::checkDeadline);
       if (matches != null
           && (best == null || matches.countCandidates() < best.matches.countCandidates())) {
-        best = new TermLookup(matches, clause.isWholeQuery);
+        best = new TermLookup(clause.field, matches, clause.isWholeQuery);
         if (matches.countCandidates() <= SELECTIVE_SHARD_COUNT) {
           break;
         }
       }
     }
     return best;
+  }
+
+  /** An alias or a constant can be added to an index without changing its shards' summaries. */
+  public boolean appliesTo(IndexInfo index) {
+    MappedField mapped = Mapping.parse(index.getMappingJson()).findField(field);
+    return mapped == null || (mapped.isVerbatim() && !mapped.isAlias());
   }
 
   private static void collectClauses(JsonNode query, boolean isWholeQuery, List<Clause> clauses) {

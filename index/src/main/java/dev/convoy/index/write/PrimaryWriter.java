@@ -276,7 +276,7 @@ public final class PrimaryWriter implements ShardWriter {
     return switch (item.type()) {
       case CREATE, INDEX -> {
         checkNoByteOrderMark(item);
-        var document = plan.parseSource(item.buffer(), item.sourceOffset(), item.sourceLength());
+        var document = plan.parseItem(item);
         document.checkAdmission();
         checkTimestampUnchanged(current, document, index);
         yield addWrite(

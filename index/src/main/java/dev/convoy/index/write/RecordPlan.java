@@ -13,6 +13,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult.Success;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
@@ -108,23 +109,51 @@ final class RecordPlan {
 
   /** Validates a source, or throws a 400. */
   ParsedDocument parseSource(byte[] buffer, int offset, int length) {
-    return parseSource(buffer, offset, length, /* skipsViolations= */ false);
+    return parseSource(buffer, offset, length, mapping, /* skipsViolations= */ false);
+  }
+
+  /** Like {@link #parseSource}, with the dynamic templates that {@code item} names. */
+  ParsedDocument parseItem(WriteItem item) {
+    Mapping base =
+        item.dynamicTemplates().isEmpty()
+            ? mapping
+            : mapping.preferTemplates(item.dynamicTemplates());
+    if (!base.equals(mapping)) {
+      // Only the new fields may enter the index's mapping, and not the preferred templates.
+      base =
+          mapping.mergeDynamic(
+              encoder
+                  .parseSource(
+                      item.buffer(),
+                      item.sourceOffset(),
+                      item.sourceLength(),
+                      base,
+                      index,
+                      maxIndexedBytes,
+                      false)
+                  .getMapping());
+    }
+    return parseSource(
+        item.buffer(),
+        item.sourceOffset(),
+        item.sourceLength(),
+        base,
+        /* skipsViolations= */ false);
   }
 
   /** Parses a source that another cluster has acknowledged under its own mapping. */
   ParsedDocument parseMergedSource(byte[] source) {
-    return parseSource(source, 0, source.length, /* skipsViolations= */ true);
+    return parseSource(source, 0, source.length, mapping, /* skipsViolations= */ true);
   }
 
   private ParsedDocument parseSource(
-      byte[] buffer, int offset, int length, boolean skipsViolations) {
+      byte[] buffer, int offset, int length, Mapping base, boolean skipsViolations) {
     if (documentCapacity <= 0) {
       throw ConvoyException.illegalArgument(
           "Number of documents in the shard cannot exceed [" + IndexWriter.MAX_DOCS + "]");
     }
     ParsedDocument document =
-        encoder.parseSource(
-            buffer, offset, length, mapping, index, maxIndexedBytes, skipsViolations);
+        encoder.parseSource(buffer, offset, length, base, index, maxIndexedBytes, skipsViolations);
     if (newFieldRefusal != null && !document.getMapping().equals(mapping)) {
       throw newFieldRefusal;
     }

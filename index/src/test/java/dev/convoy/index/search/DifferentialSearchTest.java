@@ -12,7 +12,7 @@ import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.search.common.SearchResources;
-import dev.convoy.index.search.hit.Highlighter;
+import dev.convoy.index.search.hit.HitDecorator;
 import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.QuerySize;
@@ -225,7 +225,7 @@ final class DifferentialSearchTest {
                   plan.hits(),
                   context,
                   request.hits().size() == 0 ? List.of() : matches)
-              .fetchDocuments(_ -> snapshot, _ -> Highlighter.NONE, budget);
+              .fetchDocuments(_ -> snapshot, _ -> HitDecorator.NONE, budget);
       byte[] aggregations =
           ReferenceAggregator.aggregateMatches(request.aggregations(), context, matches);
       return renderResult(

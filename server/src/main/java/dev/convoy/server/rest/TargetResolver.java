@@ -176,6 +176,24 @@ public final class TargetResolver {
     return List.copyOf(names);
   }
 
+  /** Like {@link #resolveOwnNames} for the target, but skips a name that is missing or an alias. */
+  public static List<String> listOwnNames(ClusterState state, RestRequest request) {
+    NameExpression expression = NameExpression.parse(request.getParameter("target"));
+    WildcardScope scope = WildcardScope.parse(request);
+    return expression.parts().stream()
+        .filter(part -> !part.isExclusion() && (scope != WildcardScope.NONE || !part.isWildcard()))
+        .flatMap(
+            part ->
+                Stream.concat(
+                    findMatches(state.streams(), part.pattern()).stream().map(StreamInfo::getName),
+                    findIndices(state, part, scope).stream().map(IndexInfo::getName)))
+        .filter(expression::selects)
+        .filter(name -> request.permittedNames().test(getAccessName(state, name)))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Fails if the target of a deletion has a wildcard that the cluster's settings do not allow. */
   public static void checkDeletionTarget(ClusterState state, RestRequest request) {
     String target = request.getParameter("target");

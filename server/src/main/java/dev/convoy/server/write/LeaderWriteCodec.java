@@ -54,6 +54,7 @@ public final class LeaderWriteCodec {
               .setIndexUuid(item.getIndexUuid())
               .setAllowsIncomplete(write.allowsIncomplete())
               .setType(write.type().name())
+              .putAllDynamicTemplates(write.dynamicTemplates())
               .setIfSeqNo(write.ifSeqNo())
               .setIfPrimaryTerm(write.ifPrimaryTerm())
               .setSource(
@@ -104,6 +105,7 @@ public final class LeaderWriteCodec {
                   item.getSource().toByteArray(),
                   0,
                   item.getSource().size())
+              .withDynamicTemplates(item.getDynamicTemplatesMap())
               .withExternalVersion(
                   item.hasExternalVersion()
                       ? new ExternalVersion(item.getExternalVersion(), item.getAllowsEqualVersion())

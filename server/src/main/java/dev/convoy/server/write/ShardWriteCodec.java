@@ -16,7 +16,9 @@ import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * request  = version, header length, header, sources
  * header   = count, (shard, term, request id, retry position, count, item*)*
- * item     = type and flags, [id], [if_seq_no, if_primary_term], [checked timestamp], [external version], source length
+ * item     = type and flags, [id], [if_seq_no, if_primary_term], [checked timestamp], [external version], [dynamic templates], source length
  * response = version, count, (COMMITTED* [branch] end count result* | RETRY possiblyLogged | FAILED error)*
  * result   = SUCCESSOR | FAILURE error | REPETITION | outcome epoch term (end - seqNo) version
  * </pre>
@@ -46,6 +48,7 @@ final class ShardWriteCodec {
   private static final int HAS_CHECKED_MILLIS = 0b100000;
   private static final int ALLOWS_INCOMPLETE = 0b1000000;
   private static final int HAS_EXTERNAL_VERSION = 0b10000000;
+  private static final int HAS_DYNAMIC_TEMPLATES = 0b100000000;
 
   private static final int COMMITTED = 0;
   private static final int RETRY = 1;
@@ -193,7 +196,8 @@ final class ShardWriteCodec {
             | (item.isSourceOmitted() ? OMITS_SOURCE : 0)
             | (hasCheckedMillis ? HAS_CHECKED_MILLIS : 0)
             | (item.allowsIncomplete() ? ALLOWS_INCOMPLETE : 0)
-            | (item.externalVersion() == null ? 0 : HAS_EXTERNAL_VERSION));
+            | (item.externalVersion() == null ? 0 : HAS_EXTERNAL_VERSION)
+            | (item.dynamicTemplates().isEmpty() ? 0 : HAS_DYNAMIC_TEMPLATES));
     if (id != null) {
       PackedId.writeTo(header, id);
     }
@@ -206,6 +210,15 @@ final class ShardWriteCodec {
     }
     if (item.externalVersion() != null) {
       item.externalVersion().writeTo(header);
+    }
+    if (!item.dynamicTemplates().isEmpty()) {
+      header.writeVarLong(item.dynamicTemplates().size());
+      item.dynamicTemplates()
+          .forEach(
+              (path, name) -> {
+                header.writeString(path);
+                header.writeString(name);
+              });
     }
     header.writeVarLong(item.sourceLength());
   }
@@ -220,16 +233,27 @@ final class ShardWriteCodec {
         (flags & HAS_CHECKED_MILLIS) == 0 ? WriteItem.ANY_TIMESTAMP : header.readZigZag();
     ExternalVersion version =
         (flags & HAS_EXTERNAL_VERSION) == 0 ? null : ExternalVersion.readFrom(header);
+    Map<String, String> templates =
+        (flags & HAS_DYNAMIC_TEMPLATES) == 0 ? Map.of() : readTemplates(header);
     int length = header.readVarInt();
     WriteItem.Type type = TYPES.get(flags & TYPE_MASK);
     var item =
         new WriteItem(
                 type, id, ifSeqNo, ifPrimaryTerm, sources.array(), sources.skip(length), length)
-            .withExternalVersion(version);
+            .withExternalVersion(version)
+            .withDynamicTemplates(templates);
     if ((flags & OMITS_SOURCE) != 0) {
       return item.toIdCheck(checkedMillis);
     }
     return (flags & ALLOWS_INCOMPLETE) == 0 ? item : item.allowIncomplete();
+  }
+
+  private static Map<String, String> readTemplates(ByteReader header) {
+    Map<String, String> namesByPath = new TreeMap<>();
+    for (int remaining = header.readCount(); remaining > 0; remaining--) {
+      namesByPath.put(header.readString(), header.readString());
+    }
+    return namesByPath;
   }
 
   private static void writeCommitted(ByteWriter output, ShardWriteResponse.Committed committed) {

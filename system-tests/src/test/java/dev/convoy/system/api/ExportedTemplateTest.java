@@ -18,7 +18,9 @@ class ExportedTemplateTest {
   private static final String EVENT =
       """
       {"@timestamp": "2026-03-14T08:15:00Z", "message": "Door opened", "path": "/var/log/a.log", "dataset": "depot",
-       "load": 0.12345, "half": 1.2345, "speed": "fast", "blob": "%s", "labels": {"a": 1, "a.b": "x"}, "stops": [{"city": "Oslo"}]}
+       "load": 0.12345, "half": 1.2345, "speed": "fast", "blob": "%s", "labels": {"a": 1, "a.b": "x\\"y"}, "stops": [{"city": "Oslo"}],
+       "labels.dotted": "a value that is long enough to be stored as words, and has a \\"quote\\"", "labels.n": 7, "code": "AB-1",
+       "seen": "2026-03-14T08:15:00.123456789Z"}
       """
           .formatted("QUFB".repeat(10_000));
 
@@ -47,17 +49,11 @@ class ExportedTemplateTest {
     checkAnswers(east, token, 51);
     checkAnswers(home, token, 51);
 
+    assertError(east.send("GET", "/logs/_count?q=blob:1", null), 400, "blob");
+    assertError(east.send("GET", "/logs/_count?q=_exists_:labels.a%5C*", null), 400, "flattened");
     for (String field : List.of("blob", "labels", "labels.a")) {
-      assertError(east.send("GET", "/logs/_count?q=" + field + ":1", null), 400, field);
       assertError(east.send("GET", "/logs/_search?sort=" + field, null), 400, "no doc values");
     }
-    assertError(
-        east.send(
-            "PUT",
-            "/logs/_mapping",
-            "{\"properties\":{\"kind\":{\"type\":\"constant_keyword\",\"value\":\"a\"}}}"),
-        400,
-        "[value]");
     assertError(
         east.send(
             "PUT",
@@ -67,6 +63,48 @@ class ExportedTemplateTest {
         "[readonly]");
   }
 
+  @Test
+  void streamChangesFromMillisecondsToNanosecondsAndItemsNameTheirTemplates() {
+    RestClient home = cluster.getClient("home");
+    String template =
+        """
+        {"index_patterns": ["metrics"], "data_stream": {}, "template": {"lifecycle": {"data_retention": "7d"},
+         "mappings": {"properties": {"@timestamp": {"type": "%s"}},
+          "dynamic_templates": [{"gauge": {"match": "-", "mapping": {"type": "double"}}}]}}}
+        """;
+    home.put("/_index_template/metrics", template.formatted("date"));
+    home.put("/metrics/_create/second", "{\"@timestamp\": \"2026-03-14T08:15:00.002Z\"}");
+    home.put("/_index_template/metrics", template.formatted("date_nanos"));
+    home.post("/metrics/_rollover", null);
+    JsonNode bulk =
+        cluster
+            .getClient("east")
+            .post(
+                "/metrics/_bulk?refresh=true",
+                """
+                {"create": {"_id": "third", "dynamic_templates": {"values.load": "gauge", "absent": "gauge"}}}
+                {"@timestamp": "2026-03-14T08:15:00.002000001Z", "values": {"load": 1, "count": 1}}
+                {"create": {"_id": "first"}}
+                {"@timestamp": "2026-03-14T08:15:00.001999999Z"}
+                {"create": {"dynamic_templates": {"other": "counter"}}}
+                {"@timestamp": "2026-03-14T08:15:00Z", "other": 1}
+                """);
+
+    assertThat(bulk.findValues("status").stream().map(JsonNode::asInt)).startsWith(201, 201, 400);
+    JsonNode capabilities = home.get("/metrics/_field_caps?fields=values.*,absent").get("fields");
+    assertThat(capabilities.get("values.load").propertyNames()).containsExactly("double");
+    assertThat(capabilities.get("values.count").propertyNames()).containsExactly("long");
+    assertThat(capabilities.has("absent")).isFalse();
+    assertThat(home.get("/metrics/_search?sort=@timestamp:desc").findValuesAsString("_id"))
+        .containsExactly("third", "second", "first");
+    assertThat(
+            home.post(
+                    "/metrics/_search",
+                    "{\"sort\": \"@timestamp\", \"search_after\": [1773476100001999999]}")
+                .findValuesAsString("_id"))
+        .containsExactly("second", "third");
+  }
+
   private static void checkAnswers(RestClient client, String token, int expectedCount) {
     JsonNode response =
         client.post(
@@ -74,10 +112,12 @@ class ExportedTemplateTest {
             """
         {"size": 1,
          "query": {"query_string": {"default_operator": "and",
-           "query": "message:door path:*log* dataset:depot load:0.123 half:1.2344 NOT _exists_:speed"}},
+           "query": "message:door path:*log* dataset:depot load:0.123 half:1.2344 NOT _exists_:speed labels.a:1 labels.a.b:x?y labels.dotted:*words* labels:7 reference:ab-1 kind:door seen:\\"2026-03-14T08:15:00.123456789Z\\""}},
+         "sort": "seen",
          "aggs": {"load": {"max": {"field": "load"}}, "half": {"max": {"field": "half"}}}}
         """);
     assertThat(response.at("/hits/total/value").asInt()).isEqualTo(expectedCount);
+    assertThat(response.at("/hits/hits/0/sort/0").asLong()).isEqualTo(1_773_476_100_123_456_789L);
     assertThat(response.at("/aggregations/load/value").asDouble()).isEqualTo(0.123);
     assertThat(response.at("/aggregations/half/value").asDouble()).isEqualTo(1.234375);
     assertThat(response.at("/hits/hits/0/_source/stops/0/city").asString()).isEqualTo("Oslo");
@@ -106,6 +146,10 @@ class ExportedTemplateTest {
           "speed": {"type": "long"},
           "blob": {"type": "binary"},
           "labels": {"type": "flattened"},
+          "code": {"type": "keyword", "normalizer": "folded"},
+          "reference": {"type": "alias", "path": "code"},
+          "kind": {"type": "constant_keyword", "value": "door"},
+          "seen": {"type": "date_nanos"},
           "stops": {"type": "nested", "properties": {"city": {"type": "keyword"}}}}}}}
         """);
     client.put(
@@ -116,6 +160,7 @@ class ExportedTemplateTest {
          "composed_of": ["fields", "logs@custom"], "ignore_missing_component_templates": ["logs@custom"],
          "template": {"settings": {"index": {
            "lifecycle.name": "logs", "mapping.ignore_malformed": true, "query.default_field": ["*"],
+           "analysis.normalizer.folded": {"type": "custom", "filter": ["lowercase"]},
            "routing.allocation.include._tier_preference": "data_hot"}}}}
         """);
   }

@@ -69,8 +69,8 @@ public final class SealedSegmentWriter {
 
   /**
    * Writes and fsyncs {@code path}, and proves that its rows equal their sources: by the bytes of
-   * {@link SealedContent#referenceFile}, or else by decoding every row. Returns the checksum for the
-   * file's name. The caller deletes the file after a failure.
+   * {@link SealedContent#referenceFile}, or else by decoding every row. Returns the checksum for
+   * the file's name. The caller deletes the file after a failure.
    *
    * @param writesSearchIndexes requires {@link Capability#SEARCH_INDEXES}
    */

@@ -124,17 +124,21 @@ final class FieldSource {
       return new ValueSource(
           name, FieldType.KEYWORD, false, null, shard.getSearcher().getIndexName());
     }
+    String column = shard.getLookup().getMapping().resolveColumn(name);
+    MappedField own = Fields.findField(shard.getLookup().getMapping(), name);
+    if (own != null && own.findConstant() != null) {
+      return new ValueSource(column, type, false, null, own.findConstant());
+    }
     if (type.isStoredAsTerm()) {
       return new ValueSource(
-          name,
+          column,
           type,
           false,
           null,
           missing != null && type == FieldType.IP ? IpAddress.parse(missing).term() : missing);
     }
-    MappedField own = Fields.findField(shard.getLookup().getMapping(), name);
     return new ValueSource(
-        name,
+        column,
         type,
         own != null && own.type() != type,
         missing == null ? null : parser.parseStoredValue(field, missing),

@@ -1,7 +1,7 @@
 package dev.convoy.index.search.aggregator;
 
 import dev.convoy.index.search.common.SearchBudget;
-import dev.convoy.index.search.hit.Highlighter;
+import dev.convoy.index.search.hit.HitDecorator;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.HitRanks;
@@ -95,7 +95,7 @@ public final class TopHitsAggregator implements Aggregator {
     output.writeVarLong(matchCounts[bucket]);
     queues
         .getState(bucket)
-        .fetchDocuments(_ -> plan.searcher.getSnapshot(), _ -> Highlighter.NONE, budget)
+        .fetchDocuments(_ -> plan.searcher.getSnapshot(), _ -> HitDecorator.NONE, budget)
         .writeTo(output);
   }
 }

@@ -65,9 +65,7 @@ public final class FieldLookup {
         field.type() == FieldType.DATE ? listTargetDefinitions(field.name()) : List.of();
     return others.size() < 2
         ? field
-        : Fields.createField(
-            field.name(),
-            FieldType.DATE,
+        : field.withDateFormat(
             Fields.combineDateFormats(Stream.concat(Stream.of(field), others.stream())));
   }
 

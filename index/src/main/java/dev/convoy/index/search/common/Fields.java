@@ -2,6 +2,7 @@ package dev.convoy.index.search.common;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.Analyzers;
+import dev.convoy.index.mapping.Conversion;
 import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -28,9 +29,7 @@ public final class Fields {
   /** Returns a field to sort or aggregate on, or null if it is unmapped. */
   public static @Nullable MappedField findDocValuesField(Mapping mapping, String name) {
     MappedField field = findField(mapping, name);
-    if (field == null
-        ? Mapping.isMetadataField(name) || mapping.isInFlattenedField(name)
-        : !hasDocValues(field)) {
+    if (field == null ? Mapping.isMetadataField(name) : !hasDocValues(field)) {
       throw ConvoyException.illegalArgument(
           "field [%s] has no doc values to sort or aggregate on; use a keyword field instead"
               .formatted(name));
@@ -55,6 +54,7 @@ public final class Fields {
   public static MappedField createField(String name, FieldType type, DateFormat format) {
     return new MappedField(
         name,
+        name,
         -1,
         type,
         true,
@@ -64,6 +64,7 @@ public final class Fields {
         Analyzers.STANDARD,
         Analyzers.STANDARD,
         Rounding.NONE,
+        Conversion.NONE,
         true,
         false,
         null,

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.common;
 
+import dev.convoy.index.mapping.Conversion;
 import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -58,6 +59,17 @@ public record ValueParser(long nowMillis, ZoneId zone, @Nullable DateFormat form
 
   public long parseDate(DateFormat fieldFormat, String text, boolean roundUp) {
     return DateMath.evaluate(text, format == null ? fieldFormat : format, zone, nowMillis, roundUp);
+  }
+
+  /** Like {@link #parseDate}, in nanoseconds. Date math has the precision of milliseconds. */
+  public long parseNanos(DateFormat fieldFormat, String text, boolean roundUp) {
+    long millis = parseDate(fieldFormat, text, roundUp);
+    boolean isRoundedUp = roundUp && millis != parseDate(fieldFormat, text, false);
+    return Conversion.NanosDate.toNanos(
+        millis,
+        isRoundedUp
+            ? (int) Conversion.NanosDate.NANOS_PER_MILLI - 1
+            : (format == null ? fieldFormat : format).parseSubMillis(text, roundUp));
   }
 
   public String formatDate(DateFormat fieldFormat, long epochMillis) {

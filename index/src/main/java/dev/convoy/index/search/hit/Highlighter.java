@@ -1,6 +1,6 @@
 package dev.convoy.index.search.hit;
 
-import dev.convoy.index.mapping.Analyzers;
+import dev.convoy.index.mapping.Conversion;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
@@ -93,7 +93,9 @@ public final class Highlighter {
           merged.setAll((ObjectNode) Options.requireObject(pattern, overrides));
           Options options =
               Options.parse("highlight", merged, FIELD_OPTIONS.toArray(String[]::new));
-          mapping.listFieldNames().stream()
+          mapping.listFields().stream()
+              .filter(field -> !(field.conversion() instanceof Conversion.Flattened))
+              .map(MappedField::name)
               .filter(name -> Wildcards.matches(pattern, name))
               .forEach(name -> optionsByField.put(name, options));
         });
@@ -103,7 +105,7 @@ public final class Highlighter {
   /** Returns the hit's {@code highlight} object as JSON, or no bytes if nothing matched. */
   public byte[] highlightSource(byte[] source, SearchBudget budget) {
     if (fields.isEmpty()) {
-      return Hit.NO_HIGHLIGHT;
+      return Hit.NO_JSON;
     }
     budget.abortTrial();
     Map<String, List<String>> valuesByPath = new HashMap<>();
@@ -126,7 +128,7 @@ public final class Highlighter {
       }
     }
     return fragmentsByField.isEmpty()
-        ? Hit.NO_HIGHLIGHT
+        ? Hit.NO_JSON
         : Json.MAPPER.writeValueAsBytes(fragmentsByField);
   }
 
@@ -146,8 +148,7 @@ public final class Highlighter {
     boolean escapesHtml = options.getChoice("encoder", "default", "html").equals("html");
     boolean isFragmented = isText && fragmentCount > 0;
     UnifiedHighlighter.Builder builder =
-        UnifiedHighlighter.builderWithoutSearcher(
-                isText ? field.getAnalyzer() : Analyzers.getByName(Analyzers.KEYWORD))
+        UnifiedHighlighter.builderWithoutSearcher(field.getIndexAnalyzer())
             .withFieldMatcher(queried -> !requiresFieldMatch || queried.equals(name))
             .withWeightMatches(false)
             .withMaxNoHighlightPassages(0)

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param score NaN unless the request needs scores
  * @param document null until the hit is fetched; its source is already filtered
  * @param highlight the JSON of the {@code highlight} object, or empty
+ * @param fields the JSON of the {@code fields} object without the collapse key, or empty
  */
 public record Hit(
     String indexName,
@@ -22,8 +23,23 @@ public record Hit(
     @Nullable Object[] sortValues,
     @Nullable Object collapseKey,
     @Nullable StoredDocument document,
-    byte[] highlight) {
-  static final byte[] NO_HIGHLIGHT = {};
+    byte[] highlight,
+    byte[] fields) {
+  static final byte[] NO_JSON = {};
+
+  private static final int HAS_DOCUMENT = 1;
+  private static final int HAS_FIELDS = 2;
+
+  /** Creates a hit that is not fetched yet. */
+  Hit(
+      String indexName,
+      int shard,
+      long seqNo,
+      float score,
+      @Nullable Object[] sortValues,
+      @Nullable Object collapseKey) {
+    this(indexName, shard, seqNo, score, sortValues, collapseKey, null, NO_JSON, NO_JSON);
+  }
 
   public static Hit readFrom(ByteReader input) {
     String indexName = input.readString();
@@ -34,15 +50,18 @@ public record Hit(
     for (int i = 0; i < sortValues.length; i++) {
       sortValues[i] = Values.read(input);
     }
+    Object collapseKey = Values.read(input);
+    int flags = input.readByte();
     return new Hit(
         indexName,
         shard,
         seqNo,
         score,
         sortValues,
-        Values.read(input),
-        input.readBoolean() ? readDocument(input) : null,
-        input.readByteArray());
+        collapseKey,
+        (flags & HAS_DOCUMENT) != 0 ? readDocument(input) : null,
+        input.readByteArray(),
+        (flags & HAS_FIELDS) != 0 ? input.readByteArray() : NO_JSON);
   }
 
   public void writeTo(ByteWriter output) {
@@ -55,19 +74,23 @@ public record Hit(
       Values.write(output, value);
     }
     Values.write(output, collapseKey);
-    output.writeBoolean(document != null);
+    output.writeByte((document != null ? HAS_DOCUMENT : 0) | (fields.length > 0 ? HAS_FIELDS : 0));
     if (document != null) {
       writeDocument(document, output);
     }
     output.writeByteArray(highlight);
+    if (fields.length > 0) {
+      output.writeByteArray(fields);
+    }
   }
 
   public Hit withDocument(@Nullable StoredDocument fetched) {
-    return withDocument(fetched, NO_HIGHLIGHT);
+    return withDocument(fetched, NO_JSON, NO_JSON);
   }
 
-  Hit withDocument(@Nullable StoredDocument fetched, byte[] newHighlight) {
-    return new Hit(indexName, shard, seqNo, score, sortValues, collapseKey, fetched, newHighlight);
+  Hit withDocument(@Nullable StoredDocument fetched, byte[] newHighlight, byte[] newFields) {
+    return new Hit(
+        indexName, shard, seqNo, score, sortValues, collapseKey, fetched, newHighlight, newFields);
   }
 
   boolean isInShardOf(Hit other) {

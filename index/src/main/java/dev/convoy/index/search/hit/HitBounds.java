@@ -78,7 +78,6 @@ public final class HitBounds {
   private Hit createHit(@Nullable Object firstValue, long seqNo) {
     int shard = searcher.getSnapshot().getShardId().shard();
     @Nullable Object[] values = {firstValue};
-    return new Hit(
-        searcher.getIndexName(), shard, seqNo, Float.NaN, values, null, null, Hit.NO_HIGHLIGHT);
+    return new Hit(searcher.getIndexName(), shard, seqNo, Float.NaN, values, null);
   }
 }

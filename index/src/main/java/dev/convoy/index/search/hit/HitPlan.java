@@ -70,6 +70,8 @@ public final class HitPlan {
             && first.mode() != SortKey.Mode.SUM
             && first.field().equals(Mapping.TIMESTAMP_FIELD)
             && firstField != null
+            && !firstField.isAlias()
+            && !sources.getFirst().usesNanos
             && firstField.type() == FieldType.DATE;
   }
 
@@ -160,10 +162,10 @@ public final class HitPlan {
       return _ -> null;
     }
     if (field.type() == FieldType.KEYWORD) {
-      KeywordReader keywords = KeywordReader.open(reader, field.name());
-      return doc -> keywords == null ? null : keywords.readExtreme(doc, false);
+      KeywordReader keywords = KeywordReader.open(reader, field.columnName());
+      return doc -> keywords == null ? field.findConstant() : keywords.readExtreme(doc, false);
     }
-    SortedNumericDocValues numbers = DocValues.getSortedNumeric(reader, field.name());
+    SortedNumericDocValues numbers = DocValues.getSortedNumeric(reader, field.columnName());
     return doc -> {
       Object key =
           numbers.advanceExact(doc) ? Values.decode(field.type(), numbers.nextValue()) : null;
@@ -276,9 +278,7 @@ public final class HitPlan {
           readSeqNo(seqNos, doc),
           score,
           values,
-          collapseReader.read(doc),
-          null,
-          Hit.NO_HIGHLIGHT);
+          collapseReader.read(doc));
     }
   }
 }

@@ -82,7 +82,7 @@ public final class HitQueue {
    */
   public TopHits fetchDocuments(
       Function<Hit, ShardSnapshot> snapshots,
-      Function<Hit, Highlighter> highlighters,
+      Function<Hit, HitDecorator> decorators,
       SearchBudget budget) {
     if (hits.size() > 1 && hits.first().document() == null) {
       prefetchDocuments(snapshots.apply(hits.first()));
@@ -91,7 +91,7 @@ public final class HitQueue {
     for (Hit hit : hits) {
       fetched.add(
           hit.document() == null
-              ? fetchDocument(hit, snapshots.apply(hit), highlighters.apply(hit), budget)
+              ? fetchDocument(hit, snapshots.apply(hit), decorators.apply(hit), budget)
               : hit);
     }
     return new TopHits(fetched, maxScore);
@@ -119,13 +119,15 @@ public final class HitQueue {
   }
 
   private Hit fetchDocument(
-      Hit hit, ShardSnapshot snapshot, Highlighter highlighter, SearchBudget budget) {
+      Hit hit, ShardSnapshot snapshot, HitDecorator decorator, SearchBudget budget) {
     StoredDocument stored =
         ShardReadException.attributeFailure(
             snapshot.getShardId(), () -> snapshot.readDocument(hit.seqNo()));
     Hit fetched =
         hit.withDocument(
-            request.source().apply(stored), highlighter.highlightSource(stored.source(), budget));
+            request.source().apply(stored),
+            decorator.highlighter().highlightSource(stored.source(), budget),
+            decorator.fields().fetchFields(stored.source()));
     long byteCount = estimateDocumentBytes(fetched);
     long reusedBytes = Math.min(evictedBytes, byteCount);
     evictedBytes -= reusedBytes;
@@ -138,7 +140,8 @@ public final class HitQueue {
     StoredDocument document = hit.document();
     return document == null
         ? 0
-        : HIT_BYTES + 2L * (document.source().length + hit.highlight().length);
+        : HIT_BYTES
+            + 2L * (document.source().length + hit.highlight().length + hit.fields().length);
   }
 
   private static @Nullable Object getGroupKey(Hit hit) {

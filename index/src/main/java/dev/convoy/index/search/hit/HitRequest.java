@@ -3,9 +3,11 @@ package dev.convoy.index.search.hit;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
@@ -37,7 +39,7 @@ public record HitRequest(
     SearchLimits.checkLimit("the result window, from + size,", (long) from + size, maxWindow);
     List<SortKey> keys = new ArrayList<>();
     boolean needsScores = options.getBoolean("track_scores", false);
-    for (JsonNode element : Options.toList(options.get("sort"))) {
+    for (JsonNode element : listSortElements(options.get("sort"))) {
       keys.add(SortKey.parse(element));
       needsScores |= keys.getLast().field().equals(SortKey.SCORE);
       SearchLimits.checkLimit(
@@ -68,6 +70,21 @@ public record HitRequest(
         showsId,
         options.getBoolean("version", false),
         options.getBoolean("seq_no_primary_term", false));
+  }
+
+  /** Grafana sends several keys as the properties of one object. */
+  private static List<JsonNode> listSortElements(JsonNode sort) {
+    return Options.toList(sort).stream()
+        .flatMap(
+            element ->
+                element.size() < 2 || !element.isObject()
+                    ? Stream.of(element)
+                    : element
+                        .propertyStream()
+                        .map(
+                            key ->
+                                Json.MAPPER.createObjectNode().set(key.getKey(), key.getValue())))
+        .toList();
   }
 
   /** Returns the number of hits that each node must keep. */

@@ -57,7 +57,10 @@ public record SortKey(
     JsonNode body = value.isObject() ? value : Json.MAPPER.createObjectNode().set("order", value);
     Options options = Options.parse("sort", body, "order", "mode", "missing", "unmapped_type");
     String typeName = options.findString("unmapped_type");
-    FieldType unmappedType = typeName == null ? null : FieldType.findByJsonName(typeName);
+    FieldType unmappedType =
+        typeName == null
+            ? null
+            : FieldType.findByJsonName(typeName.equals("date_nanos") ? "date" : typeName);
     if (typeName != null && unmappedType == null) {
       throw Options.createError("unsupported [unmapped_type] value [" + typeName + "]");
     }

@@ -6,6 +6,7 @@ import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.common.WireLists;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.Json;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
@@ -73,13 +74,7 @@ public record TopHits(List<Hit> hits, float maxScore) {
     }
     renderScore(json, "_score", hit.score());
     request.source().render(output, document);
-    if (request.collapseField() != null && hit.collapseKey() != null) {
-      json.writeObjectPropertyStart("fields");
-      json.writeArrayPropertyStart(request.collapseField());
-      Values.render(json, hit.collapseKey());
-      json.writeEndArray();
-      json.writeEndObject();
-    }
+    renderFields(output, request, hit);
     if (hit.highlight().length > 0) {
       json.writeName("highlight");
       output.writeRawValue(hit.highlight(), hit.highlight().length);
@@ -92,6 +87,25 @@ public record TopHits(List<Hit> hits, float maxScore) {
       json.writeEndArray();
     }
     json.writeEndObject();
+  }
+
+  private static void renderFields(JsonOutput output, HitRequest request, Hit hit) {
+    JsonGenerator json = output.getGenerator();
+    if (request.collapseField() != null && hit.collapseKey() != null) {
+      json.writeObjectPropertyStart("fields");
+      json.writeArrayPropertyStart(request.collapseField());
+      Values.render(json, hit.collapseKey());
+      json.writeEndArray();
+      Json.MAPPER
+          .readTree(hit.fields())
+          .propertyStream()
+          .filter(field -> !field.getKey().equals(request.collapseField()))
+          .forEach(field -> json.writePOJOProperty(field.getKey(), field.getValue()));
+      json.writeEndObject();
+    } else if (hit.fields().length > 0) {
+      json.writeName("fields");
+      output.writeRawValue(hit.fields(), hit.fields().length);
+    }
   }
 
   private static void renderScore(JsonGenerator json, String name, float score) {

@@ -52,8 +52,8 @@ public final class GeoQueries {
   static Query compileBoundingBox(JsonNode body, FieldLookup lookup) {
     String type = "geo_bounding_box";
     FieldClause clause = parseClause(type, body);
-    String name = clause.field();
-    Rectangle box = parseBox(clause.options().require(name));
+    String name = lookup.getMapping().resolveColumn(clause.field());
+    Rectangle box = parseBox(clause.options().require(clause.field()));
     Query docValuesQuery =
         LatLonDocValuesField.newSlowBoxQuery(name, box.minLat, box.maxLat, box.minLon, box.maxLon);
     Query pointQuery =
@@ -67,9 +67,9 @@ public final class GeoQueries {
   static Query compileDistance(JsonNode body, FieldLookup lookup) {
     String type = "geo_distance";
     FieldClause clause = parseClause(type, body, "distance", "distance_type");
-    String name = clause.field();
+    String name = lookup.getMapping().resolveColumn(clause.field());
     clause.options().getChoice("distance_type", "arc", "plane");
-    GeoPoint center = GeoPoint.parse(clause.options().require(name));
+    GeoPoint center = GeoPoint.parse(clause.options().require(clause.field()));
     double meters = parseMeters(clause.options().getString("distance"));
     Query docValuesQuery =
         LatLonDocValuesField.newSlowDistanceQuery(

@@ -3,6 +3,7 @@ package dev.convoy.index.search.query;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.segment.DocumentLocator;
+import dev.convoy.index.mapping.Conversion;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
@@ -27,18 +28,14 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
-import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermRangeQuery;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
@@ -169,9 +166,9 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
       return MatchNoDocsQuery.INSTANCE;
     }
     return switch (field.type()) {
-      case TEXT -> new TermQuery(new Term(name, text));
-      case KEYWORD -> new ConstantScoreQuery(new TermQuery(new Term(name, text)));
-      case IP -> createAddressSet(name, List.of(text), lenient);
+      case TEXT -> new TermQuery(new Term(field.columnName(), text));
+      case KEYWORD -> new TermCodec(field).createTerm(text);
+      case IP -> createAddressSet(field, List.of(text), lenient);
       case GEO_POINT -> throw Fields.createTypeError(field, "term");
       default -> createNumericTerm(lookup.addTargetFormats(field), text, lenient);
     };
@@ -186,14 +183,11 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
       return MatchNoDocsQuery.INSTANCE;
     }
     return switch (field.type()) {
-      case TEXT, KEYWORD ->
-          size.addQuery(
-              TermRangeQuery.newStringRange(
-                  name, lower.text, upper.text, lower.inclusive, upper.inclusive));
+      case TEXT, KEYWORD -> size.addQuery(new TermCodec(field).createRange(lower, upper));
       case IP ->
           size.addQuery(
               TermRangeQuery.newStringRange(
-                  name,
+                  field.columnName(),
                   encodeAddress(lower),
                   encodeAddress(upper),
                   lower.inclusive,
@@ -215,23 +209,51 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
       return MatchNoDocsQuery.INSTANCE;
     }
     var builder = new BooleanQuery.Builder();
-    boolean isLeaf = findSearchableField(pattern) != null;
-    if (!isLeaf && !pattern.equals("*")) {
+    MappedField leaf = pattern.contains("*") ? null : findSearchableField(pattern);
+    if (leaf == null && isInDisabledObject(lookup.getMapping(), pattern)) {
+      throw new NotIndexedException(pattern);
+    }
+    if (leaf == null && !pattern.equals("*")) {
       List<String> disabledNames = listDisabledObjects(lookup.getMapping(), pattern + ".*");
       if (!disabledNames.isEmpty()) {
         throw new NotIndexedException(disabledNames.getFirst());
       }
       negation.checkPattern(lookup.getMapping(), pattern);
     }
-    for (String name : isLeaf ? List.of(pattern) : lookup.getMapping().listFieldNames()) {
+    checkFlattenedPattern(lookup.getMapping(), pattern);
+    for (MappedField field :
+        leaf != null ? List.of(leaf) : lookup.getMapping().listVisibleFields()) {
+      String name = field.name();
       if (selectsField(pattern, name)) {
         if (!pattern.equals("*") && !hasSelectedParentField(pattern, name)) {
           var _ = findSearchableField(name);
         }
-        builder.add(new ExistsQuery(name), Occur.SHOULD);
+        builder.add(createFieldExists(field), Occur.SHOULD);
       }
     }
     return new ConstantScoreQuery(builder.build());
+  }
+
+  /** The keys of a flattened field are not in the mapping, so a pattern cannot select some. */
+  static void checkFlattenedPattern(Mapping mapping, String pattern) {
+    MappedField field = pattern.contains("*") ? mapping.findField(pattern) : null;
+    if (field != null && field.conversion() instanceof Conversion.Flattened) {
+      throw Options.createError(
+          "the pattern ["
+              + pattern
+              + "] cannot select keys of a flattened field; name the field or one key");
+    }
+  }
+
+  private Query createFieldExists(MappedField field) {
+    if (field.findConstant() != null) {
+      return MatchAllDocsQuery.INSTANCE;
+    }
+    if (field.conversion() instanceof Conversion.Flattened(String key) && !key.isEmpty()) {
+      return size.addQuery(
+          new TermCodec(field).createRange(new Bound(null, true), new Bound(null, true)));
+    }
+    return new ExistsQuery(field.columnName());
   }
 
   private static boolean selectsField(String pattern, String name) {
@@ -256,12 +278,12 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
     if (field.type() != FieldType.KEYWORD && field.type() != FieldType.TEXT) {
       throw Fields.createTypeError(field, "prefix, wildcard or case_insensitive");
     }
+    var codec = new TermCodec(field);
     if (!ignoreCase && LITERAL_PREFIX.matcher(pattern).matches()) {
-      return size.addQuery(
-          new PrefixQuery(new Term(name, pattern.substring(0, pattern.length() - 1))));
+      return size.addQuery(codec.createPrefix(pattern.substring(0, pattern.length() - 1)));
     }
     return size.addQuery(
-        new AutomatonQuery(new Term(name, pattern), compileAutomaton(pattern, ignoreCase)));
+        codec.createPattern(pattern, compileAutomaton(codec.normalize(pattern), ignoreCase)));
   }
 
   static String escapeWildcards(String text) {
@@ -301,26 +323,15 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
       return MatchNoDocsQuery.INSTANCE;
     }
     return switch (field.type()) {
-      case TEXT, KEYWORD -> createTermSet(name, values);
-      case IP -> createAddressSet(name, values, false);
+      case TEXT, KEYWORD -> new TermCodec(field).createSet(values);
+      case IP -> createAddressSet(field, values, false);
       case GEO_POINT -> throw Fields.createTypeError(field, "terms");
       default -> createNumericSet(lookup.addTargetFormats(field), values);
     };
   }
 
-  /** A few exact lookups spare the memory tail from sorting its terms. */
-  private static Query createTermSet(String name, List<String> values) {
-    int maxLookupCount = 16;
-    if (values.size() > maxLookupCount) {
-      return new TermInSetQuery(name, values.stream().map(BytesRef::new).toList());
-    }
-    var builder = new BooleanQuery.Builder();
-    values.forEach(value -> builder.add(new TermQuery(new Term(name, value)), Occur.SHOULD));
-    return new ConstantScoreQuery(builder.build());
-  }
-
   /** Each value is an address or a CIDR block. */
-  private Query createAddressSet(String name, List<String> values, boolean lenient) {
+  private Query createAddressSet(MappedField field, List<String> values, boolean lenient) {
     var builder = new BooleanQuery.Builder();
     List<String> terms = new ArrayList<>();
     for (String value : values) {
@@ -330,16 +341,21 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
           builder.add(
               size.addQuery(
                   TermRangeQuery.newStringRange(
-                      name, block.getFirst().term(), block.getLast().term(), true, true)),
+                      field.columnName(),
+                      block.getFirst().term(),
+                      block.getLast().term(),
+                      true,
+                      true)),
               Occur.SHOULD);
         } else {
           terms.add(IpAddress.parse(value).term());
         }
       } catch (ConvoyException invalid) {
-        reportInvalidTerm(name, value, invalid, lenient);
+        reportInvalidTerm(field.name(), value, invalid, lenient);
       }
     }
-    return new ConstantScoreQuery(builder.add(createTermSet(name, terms), Occur.SHOULD).build());
+    return new ConstantScoreQuery(
+        builder.add(new TermCodec(field).createSet(terms), Occur.SHOULD).build());
   }
 
   private static @Nullable String encodeAddress(Bound bound) {
@@ -351,15 +367,14 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
     var builder = new BooleanQuery.Builder();
     LongStream.Builder exactValues = LongStream.builder();
     for (String value : values) {
-      if (createNumericTerm(field, value, false) instanceof LongRangeQuery range) {
-        if (range.min == range.max) {
-          exactValues.add(range.min);
-        } else {
-          builder.add(range, Occur.SHOULD);
-        }
+      Query term = createNumericTerm(field, value, false);
+      if (term instanceof LongRangeQuery range && range.min == range.max) {
+        exactValues.add(range.min);
+      } else if (!(term instanceof MatchNoDocsQuery)) {
+        builder.add(term, Occur.SHOULD);
       }
     }
-    builder.add(LongRangeQuery.createSet(field.name(), exactValues.build()), Occur.SHOULD);
+    builder.add(LongRangeQuery.createSet(field.columnName(), exactValues.build()), Occur.SHOULD);
     return new ConstantScoreQuery(builder.build());
   }
 
@@ -424,6 +439,9 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
   }
 
   private Query createNumericRange(MappedField field, Bound lower, Bound upper) {
+    if (field.conversion() instanceof Conversion.NanosDate && !field.isHidden()) {
+      return createNanosRange(field, lower, upper);
+    }
     BigDecimal min = MIN_LONG;
     BigDecimal max = MAX_LONG;
     if (lower.text != null) {
@@ -436,7 +454,33 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
     }
     return min.compareTo(max) > 0
         ? MatchNoDocsQuery.INSTANCE
-        : new LongRangeQuery(field.name(), min.longValue(), max.longValue());
+        : new LongRangeQuery(field.columnName(), min.longValue(), max.longValue());
+  }
+
+  /** Reads the nanoseconds only if a bound lies inside a millisecond. */
+  private Query createNanosRange(MappedField field, Bound lower, Bound upper) {
+    long min =
+        lower.text == null
+            ? Long.MIN_VALUE
+            : parser.parseNanos(field.dateFormat(), lower.text, !lower.inclusive)
+                + (lower.inclusive ? 0 : 1);
+    long max =
+        upper.text == null
+            ? Long.MAX_VALUE
+            : parser.parseNanos(field.dateFormat(), upper.text, upper.inclusive)
+                - (upper.inclusive ? 0 : 1);
+    if (min > max) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    long unit = Conversion.NanosDate.NANOS_PER_MILLI;
+    var millis =
+        new LongRangeQuery(field.columnName(), Math.floorDiv(min, unit), Math.floorDiv(max, unit));
+    if ((lower.text == null || min % unit == 0) && (upper.text == null || (max + 1) % unit == 0)) {
+      return millis;
+    }
+    var nanos = new LongRangeQuery(field.columnName() + Conversion.NanosDate.SUFFIX, min, max);
+    return new ConstantScoreQuery(
+        new BooleanQuery.Builder().add(millis, Occur.FILTER).add(nanos, Occur.FILTER).build());
   }
 
   private static BigDecimal findFirstInteger(BigDecimal lowerBound, boolean inclusive) {

@@ -146,8 +146,7 @@ record TextQueries(TermQueries terms) {
       String[] parts = boostedPattern.split("\\^", 2);
       float boost = parts.length == 1 ? 1 : Options.parseDecimal("boost", parts[1]).floatValue();
       String pattern = parts[0];
-      for (String name :
-          pattern.contains("*") ? terms.lookup().getMapping().listFieldNames() : List.of(pattern)) {
+      for (String name : pattern.contains("*") ? listCandidates(pattern) : List.of(pattern)) {
         if (Wildcards.matches(pattern, name) && isSelectable(name, pattern, requestsLeniency)) {
           boosts.merge(name, boost, (first, second) -> first * second);
         }
@@ -160,6 +159,15 @@ record TextQueries(TermQueries terms) {
       }
     }
     return boosts;
+  }
+
+  /** Omits an alias whose field {@code pattern} selects too. */
+  private List<String> listCandidates(String pattern) {
+    TermQueries.checkFlattenedPattern(terms.lookup().getMapping(), pattern);
+    return terms.lookup().getMapping().listVisibleFields().stream()
+        .filter(field -> !field.isAlias() || !Wildcards.matches(pattern, field.columnName()))
+        .map(MappedField::name)
+        .toList();
   }
 
   /**
@@ -218,8 +226,8 @@ record TextQueries(TermQueries terms) {
     }
     var builder = new QueryBuilder(mode.selectAnalyzer(field));
     return mode.isPhrase
-        ? builder.createPhraseQuery(name, text, mode.slop)
-        : builder.createBooleanQuery(name, text, mode.operator);
+        ? builder.createPhraseQuery(field.columnName(), text, mode.slop)
+        : builder.createBooleanQuery(field.columnName(), text, mode.operator);
   }
 
   /** Returns the {@code query} option. Its length bounds the tokens that analysis buffers. */

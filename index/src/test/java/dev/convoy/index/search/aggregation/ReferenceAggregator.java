@@ -8,7 +8,7 @@ import dev.convoy.index.search.aggregator.ValueSource;
 import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.Values;
-import dev.convoy.index.search.hit.Highlighter;
+import dev.convoy.index.search.hit.HitDecorator;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.HitRequest;
@@ -122,7 +122,7 @@ public final class ReferenceAggregator {
           output.writeVarLong(matches.size());
           collectHits(hits.request, hits.createPlan(shard.getLookup()), shard, matches)
               .fetchDocuments(
-                  _ -> shard.getSearcher().getSnapshot(), _ -> Highlighter.NONE, shard.getBudget())
+                  _ -> shard.getSearcher().getSnapshot(), _ -> HitDecorator.NONE, shard.getBudget())
               .writeTo(output);
         }
         default -> throw new IllegalArgumentException("no reference for " + aggregation.getClass());

@@ -16,6 +16,7 @@ final class ExportedKeys {
       List.of(
           "/allow_auto_create",
           "/deprecated",
+          "/template/lifecycle",
           "/ignore_missing_component_templates",
           "/data_stream/hidden",
           "/data_stream/allow_custom_routing",

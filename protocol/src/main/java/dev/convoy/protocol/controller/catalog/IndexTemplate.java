@@ -130,7 +130,7 @@ public record IndexTemplate(
       }
       content = content.overrideWith(TemplateContent.parseComponent(component));
     }
-    return content.overrideWith(ownContent);
+    return content.overrideWith(ownContent).applyRetention();
   }
 
   /** Returns the policy's name, which is empty for none, or null if a component is missing. */

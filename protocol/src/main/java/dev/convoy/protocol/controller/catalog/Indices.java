@@ -131,9 +131,8 @@ public final class Indices {
     Allocator.placeShards(transaction, index, previous);
   }
 
-  /** Validates and returns a new index's mapping. */
-  static String buildMapping(
-      Transaction transaction, TemplateContent content, boolean backsStream) {
+  /** Returns the mapping of {@code content}, whose aliases and normalizers may name nothing yet. */
+  static String mergeLayers(Transaction transaction, TemplateContent content) {
     IndexSettings.checkFeatureLevel(transaction.getCluster(), content.settings());
     MappingMerger merger = transaction.getMappingMerger();
     Map<String, String> settings = content.settings();
@@ -145,6 +144,15 @@ public final class Indices {
           merged, Json.MAPPER.readTree(merger.merge("", layers.get(i), false, settings)));
       mapping = merger.merge("", merged.toString(), false, settings);
     }
+    return mapping;
+  }
+
+  /** Validates and returns a new index's mapping. */
+  static String buildMapping(
+      Transaction transaction, TemplateContent content, boolean backsStream) {
+    MappingMerger merger = transaction.getMappingMerger();
+    Map<String, String> settings = content.settings();
+    String mapping = merger.merge(mergeLayers(transaction, content), "", false, settings);
     if (backsStream) {
       mapping = merger.merge(mapping, TIMESTAMP_MAPPING, true, settings);
       if (!Json.MAPPER
@@ -153,9 +161,9 @@ public final class Indices {
           .path(Streams.TIMESTAMP_FIELD)
           .path("type")
           .asString("")
-          .equals("date")) {
+          .matches("date(_nanos)?")) {
         throw ConvoyException.illegalArgument(
-            "the field [@timestamp] of a data stream must have type [date]");
+            "the field [@timestamp] of a data stream must have type [date] or [date_nanos]");
       }
     }
     return mapping;
@@ -220,10 +228,10 @@ public final class Indices {
 
     List<String> keys =
         Lists.computeUnion(change.getUpdatedMap().keySet(), change.getRemovedList());
-    if (keys.contains(IndexSettings.SHARD_COUNT)) {
+    List<String> staticKeys = keys.stream().filter(IndexSettings::isStatic).toList();
+    if (!staticKeys.isEmpty()) {
       throw ConvoyException.illegalArgument(
-          "Can't update non dynamic settings [[%s]] for open indices"
-              .formatted(IndexSettings.SHARD_COUNT));
+          "Can't update non dynamic settings [%s] for open indices".formatted(staticKeys));
     }
     var policies = new LifecyclePolicies(transaction.getState());
     boolean isLocalChange = IndexSettings.LOCAL_KEYS.containsAll(keys);

@@ -65,7 +65,7 @@ public final class Resources {
         TemplateContent content = TemplateContent.parseComponent(resource);
         TemplateContent.validateSettings(resource);
         ExportedKeys.checkCapability(transaction.getCluster(), resource);
-        Indices.buildMapping(transaction, content, false);
+        Indices.mergeLayers(transaction, content);
         checkTemplatesComposedOf(transaction, resource);
       }
       case CREDENTIAL, ALIAS -> {}

@@ -9,6 +9,7 @@ import dev.convoy.protocol.controller.catalog.IndexTemplate;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
+import dev.convoy.protocol.controller.settings.DataRetention;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,12 @@ public final class LifecyclePolicies {
     return settings.getOrDefault(IndexSettings.LIFECYCLE_NAME, "");
   }
 
+  /** Returns the body of a stored or built-in policy. */
+  static @Nullable String findPolicyJson(ClusterState state, String name) {
+    Resource resource = state.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+    return resource == null ? DataRetention.findPolicyJson(name) : resource.getJson();
+  }
+
   /** Returns why the policy that {@code index} names has no effect on it, or null. */
   public @Nullable String findProblem(IndexInfo index) {
     String name = getPolicyName(index.getSettingsMap());
@@ -43,7 +50,7 @@ public final class LifecyclePolicies {
           .formatted(
               index.getName(), RetentionHolds.removeHold(name), IndexSettings.LIFECYCLE_NAME);
     }
-    if (!name.isEmpty() && state.findResource(Resource.Kind.LIFECYCLE_POLICY, name) == null) {
+    if (!name.isEmpty() && findPolicyJson(state, name) == null) {
       return "lifecycle policy [%s] of index [%s] does not exist".formatted(name, index.getName());
     }
     String problem = getPolicy(name).problem();
@@ -132,10 +139,8 @@ public final class LifecyclePolicies {
     return parsedPolicies.computeIfAbsent(
         name,
         _ -> {
-          Resource resource = state.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
-          return resource == null
-              ? LifecyclePolicy.NONE
-              : LifecyclePolicy.parse(resource.getJson());
+          String json = findPolicyJson(state, name);
+          return json == null ? LifecyclePolicy.NONE : LifecyclePolicy.parse(json);
         });
   }
 

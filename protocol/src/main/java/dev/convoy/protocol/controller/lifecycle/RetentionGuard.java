@@ -211,9 +211,10 @@ public final class RetentionGuard {
   }
 
   private long getRetentionMillis(ClusterState state, String name, boolean isStream) {
-    Resource policy = state.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
     return policiesByJson
-        .computeIfAbsent(policy == null ? EMPTY_POLICY : policy.getJson(), LifecyclePolicy::parse)
+        .computeIfAbsent(
+            requireNonNullElse(LifecyclePolicies.findPolicyJson(state, name), EMPTY_POLICY),
+            LifecyclePolicy::parse)
         .getRetentionMillis(isStream);
   }
 

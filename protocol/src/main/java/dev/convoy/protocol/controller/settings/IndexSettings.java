@@ -11,6 +11,8 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.SettingsChange;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The supported index settings and their defaults. */
 public final class IndexSettings {
@@ -34,6 +36,9 @@ public final class IndexSettings {
   /** The settings that a follower may set differently from its leader. */
   public static final List<String> LOCAL_KEYS = List.of(REPLICA_COUNT, SEARCH_REPLICA_COUNT);
 
+  private static final Pattern NORMALIZER_KEY =
+      Pattern.compile("index\\.analysis\\.normalizer\\.[^.]+\\.(type|filter|char_filter)");
+
   private static final int MAX_REPLICA_COUNT = 1024;
   private static final int MAX_RESULT_WINDOW = 1_000_000;
   private static final Settings.Validator POSITIVE = Settings.requireInteger(1, Integer.MAX_VALUE);
@@ -42,7 +47,7 @@ public final class IndexSettings {
           Map.entry(SHARD_COUNT, Settings.requireInteger(1, MAX_SHARD_COUNT)),
           Map.entry(REPLICA_COUNT, Settings.requireInteger(0, MAX_REPLICA_COUNT)),
           Map.entry(SEARCH_REPLICA_COUNT, Settings.requireInteger(0, MAX_REPLICA_COUNT)),
-          Map.entry(LIFECYCLE_NAME, (_, value) -> Names.checkResourceName(value)),
+          Map.entry(LIFECYCLE_NAME, IndexSettings::checkPolicyName),
           Map.entry(LEASE_PERIOD, Quantities::parseDuration),
           Map.entry(SORT_FIELD, IndexSettings::checkSortField),
           Map.entry(SEAL_DELAY, Quantities::parseDuration),
@@ -131,11 +136,25 @@ public final class IndexSettings {
   }
 
   public static void checkCapability(ClusterInfo cluster, Map<String, String> settings) {
-    for (String key : List.of(IGNORE_MALFORMED, DEFAULT_FIELD, TIER_PREFERENCE)) {
-      if (settings.containsKey(key) && !Capability.EXPORTED_TEMPLATES.isActive(cluster)) {
+    for (String key : settings.keySet()) {
+      boolean isNew =
+          List.of(IGNORE_MALFORMED, DEFAULT_FIELD, TIER_PREFERENCE).contains(key)
+              || NORMALIZER_KEY.matcher(key).matches();
+      if (isNew && !Capability.EXPORTED_TEMPLATES.isActive(cluster)) {
         throw Settings.createError(
             "setting [%s] is available once every node is upgraded".formatted(key));
       }
+    }
+  }
+
+  /** Returns whether only the creation of an index can set {@code key}. */
+  public static boolean isStatic(String key) {
+    return key.equals(SHARD_COUNT) || NORMALIZER_KEY.matcher(key).matches();
+  }
+
+  private static void checkPolicyName(String key, String value) {
+    if (DataRetention.findPolicyJson(value) == null) {
+      Names.checkResourceName(value);
     }
   }
 
@@ -155,6 +174,15 @@ public final class IndexSettings {
   }
 
   private static Settings.Validator getValidator(String key) {
+    Matcher normalizer = NORMALIZER_KEY.matcher(key);
+    if (normalizer.matches()) {
+      // The mapping checks the filters of each normalizer that it uses.
+      return switch (normalizer.group(1)) {
+        case "type" -> Settings.requireOneOf("custom");
+        case "char_filter" -> Settings.requireOneOf("");
+        default -> (_, _) -> {};
+      };
+    }
     Settings.Validator validator = VALIDATORS.get(key);
     if (validator == null) {
       throw Settings.createError("unknown setting [%s]".formatted(key));

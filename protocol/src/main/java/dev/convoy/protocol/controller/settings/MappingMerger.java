@@ -7,7 +7,8 @@ import java.util.Map;
 public interface MappingMerger {
   /**
    * Returns the canonical JSON of {@code updateJson} merged into {@code currentJson}, or throws a
-   * {@code ConvoyException}. Either may be empty.
+   * {@code ConvoyException}. Either may be empty. If {@code currentJson} is, the result may be one
+   * layer of a template, whose references to other layers are not checked.
    *
    * @param dynamic keep a field's existing definition instead of failing on a conflict
    * @param settings the index settings that limit the result

@@ -1,5 +1,6 @@
 package dev.convoy.server.api.catalog;
 
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -10,6 +11,7 @@ import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.UpdateAliases;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.server.http.Privilege;
@@ -21,12 +23,16 @@ import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.rest.RequestBodies;
 import dev.convoy.server.rest.TargetResolver;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Lists and changes aliases. An alias on a stream covers all its generations. */
@@ -49,6 +55,8 @@ public final class AliasEndpoints {
         Privilege.READ,
         Route.addParameters(parameters, "local"),
         this::getAliases);
+    router.addSynchronous(
+        "GET", "/_resolve/index/{target}", Privilege.READ, parameters, this::resolveNames);
     router.addWithBody("POST", "/_aliases", Privilege.ADMIN, parameters, this::runActions);
     router.addWithBody(
         "PUT|POST|DELETE",
@@ -78,6 +86,56 @@ public final class AliasEndpoints {
           "[" + WRITE_FLAG + "] is not available until every node has been upgraded");
     }
     return change.setIsWriteIndex(Options.wrap("alias", options).getBoolean(WRITE_FLAG, false));
+  }
+
+  /** Lists the indices, aliases and streams whose own names the target selects. */
+  private RestResponse resolveNames(RestRequest request) {
+    ClusterState state = metadata.getState();
+    NameExpression expression = NameExpression.parse(request.getParameter("target"));
+    ObjectNode output = Json.MAPPER.createObjectNode();
+    ArrayNode indices = output.putArray("indices");
+    ArrayNode aliases = output.putArray("aliases");
+    ArrayNode streams = output.putArray("data_streams");
+    Map<String, List<String>> aliasesByTarget = new HashMap<>();
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      List<String> targets =
+          Aliases.listTargets(alias).stream()
+              .filter(target -> Aliases.hasTarget(state, alias, target))
+              .filter(request.permittedNames())
+              .toList();
+      targets.forEach(
+          target ->
+              aliasesByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(alias.getName()));
+      if (!targets.isEmpty() && expression.selects(alias.getName())) {
+        aliases.addObject().put("name", alias.getName()).putPOJO("indices", targets);
+      }
+    }
+    for (String name : TargetResolver.listOwnNames(state, request)) {
+      StreamInfo stream = state.streams().get(name);
+      if (stream != null) {
+        streams
+            .addObject()
+            .put("name", name)
+            .putPOJO(
+                "backing_indices",
+                TargetResolver.listBackingIndices(state, stream).stream()
+                    .map(IndexInfo::getName)
+                    .toList())
+            .put("timestamp_field", Mapping.TIMESTAMP_FIELD);
+        continue;
+      }
+      ObjectNode entry = indices.addObject().put("name", name);
+      if (aliasesByTarget.containsKey(name)) {
+        entry.putPOJO("aliases", aliasesByTarget.get(name));
+      }
+      String streamName = Objects.requireNonNull(state.indicesByName().get(name)).getStream();
+      entry.putPOJO(
+          "attributes", streamName.isEmpty() ? List.of("open") : List.of("hidden", "open"));
+      if (!streamName.isEmpty()) {
+        entry.put("data_stream", streamName);
+      }
+    }
+    return RestResponse.ofJson(output);
   }
 
   private static void addMember(Resource alias, String target, ObjectNode aliases) {

@@ -140,7 +140,7 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
 
   private static Map<String, Capability> listCapabilities(Mapping mapping, List<String> patterns) {
     Map<String, Capability> capabilities = new HashMap<>(METADATA_FIELDS);
-    for (MappedField field : mapping.listFields()) {
+    for (MappedField field : mapping.listVisibleFields()) {
       capabilities.put(
           field.name(),
           new Capability(

@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
 
 /** The content of one action line, as far as it could be read. */
 final class BulkAction {
@@ -46,6 +48,7 @@ final class BulkAction {
   long ifSeqNo = WriteItem.UNCONDITIONAL;
   long ifPrimaryTerm = WriteItem.UNCONDITIONAL;
   @Nullable ExternalVersion externalVersion;
+  Map<String, String> dynamicTemplates = Map.of();
   Map<TargetRequirement, Boolean> requirements = Map.of();
 
   /** Why the line is invalid, or null. */
@@ -137,9 +140,7 @@ final class BulkAction {
       return;
     }
     if (key.equals("dynamic_templates") && parser.isExpectedStartObjectToken()) {
-      if (!parser.readValueAsTree().propertyNames().isEmpty()) {
-        throw ConvoyException.illegalArgument("parameter [dynamic_templates] must be empty");
-      }
+      readDynamicTemplates(parser.readValueAsTree());
       return;
     }
     if (parser.currentToken().isStructStart()) {
@@ -159,6 +160,16 @@ final class BulkAction {
       case "require_data_stream" -> setRequirement(TargetRequirement.DATA_STREAM, text);
       default -> WriteOptions.checkNeutral(key, text);
     }
+  }
+
+  private void readDynamicTemplates(JsonNode namesByPath) {
+    if (!namesByPath.isEmpty() && type != WriteItem.Type.INDEX && type != WriteItem.Type.CREATE) {
+      throw ConvoyException.illegalArgument(
+          "parameter [dynamic_templates] needs an [index] or [create] action");
+    }
+    dynamicTemplates = new TreeMap<>();
+    namesByPath.forEachEntry(
+        (path, name) -> dynamicTemplates.put(path, Options.toText("dynamic_templates", name)));
   }
 
   /** pino turns an {@code index} action into a create this way. */

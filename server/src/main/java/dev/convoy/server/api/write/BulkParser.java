@@ -140,7 +140,8 @@ public final class BulkParser {
                 body,
                 sourceOffset,
                 sourceLength)
-            .withExternalVersion(action.externalVersion);
+            .withExternalVersion(action.externalVersion)
+            .withDynamicTemplates(action.dynamicTemplates);
     var item = new BulkItem(Objects.requireNonNullElse(action.target, defaultTarget), write);
     item.setRequirements(action.requirements);
     if (action.problem != null) {

@@ -191,15 +191,7 @@ final class WriteEndpoints {
       Function<CheckpointToken, RestResponse> formatter) {
     WriteOptions options = WriteOptions.fromRequest(request);
     items.forEach(this::failIfOversized);
-    if (!Capability.EXTERNAL_VERSIONS.isActive(coordinator.getState().cluster())) {
-      items.stream()
-          .filter(item -> item.getResult() == null && item.getWrite().externalVersion() != null)
-          .forEach(
-              item ->
-                  item.fail(
-                      ConvoyException.shardUnavailable(
-                          "an external [version] is not available until every node has been upgraded")));
-    }
+    items.forEach(this::failIfUnavailable);
     failUnmetRequirements(request, items);
     long reservedBytes = (long) items.size() * ITEM_OVERHEAD_BYTES;
     itemBudget.reserve(reservedBytes);
@@ -229,6 +221,21 @@ final class WriteEndpoints {
           item.fail(requirement.createError(state, item.getTarget()));
         }
       }
+    }
+  }
+
+  /** A shipper would drop the item after a 400, and repeats it after a 503. */
+  private void failIfUnavailable(BulkItem item) {
+    WriteItem write = item.getWrite();
+    boolean isVersioned = write.externalVersion() != null;
+    if ((isVersioned || !write.dynamicTemplates().isEmpty())
+        && item.getResult() == null
+        && !(isVersioned ? Capability.EXTERNAL_VERSIONS : Capability.EXPORTED_TEMPLATES)
+            .isActive(coordinator.getState().cluster())) {
+      item.fail(
+          ConvoyException.shardUnavailable(
+              "[%s] is not available until every node has been upgraded"
+                  .formatted(isVersioned ? "version" : "dynamic_templates")));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.convoy.server.metadata.leader;
 
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.mapping.Normalizers;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
@@ -249,9 +250,12 @@ final class CommitLoop {
   private String mergeMappings(
       String currentJson, String updateJson, boolean dynamic, Map<String, String> settings) {
     Mapping current = Mapping.parse(currentJson);
-    Mapping update = Mapping.parse(updateJson);
+    Mapping update = Mapping.parse(Normalizers.inlineFilters(updateJson, settings));
     Mapping merged = dynamic ? current.mergeDynamic(update) : current.merge(update);
     merged.checkLimits(settings);
+    if (!dynamic && !currentJson.isEmpty()) {
+      merged.checkReferences();
+    }
     merged.checkFeatureLevel(context.history().getState().cluster());
     return merged.toJson().intern();
   }

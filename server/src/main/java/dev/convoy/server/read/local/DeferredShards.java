@@ -108,7 +108,7 @@ final class DeferredShards {
     }
     TermMatches matches = lookUpTerms();
     ShardSummary summary = matches == null ? null : matches.findSummary(target.shardId());
-    if (matches == null || summary == null) {
+    if (matches == null || summary == null || !appliesTo(index)) {
       return false;
     }
     int count = matches.getCount(summary);
@@ -180,8 +180,11 @@ final class DeferredShards {
       candidates.add(new Candidates(set, set.summaries.listSummariesSince(min), min, max));
       shardCount += candidates.getLast().summaries.size();
     }
-    TermMatches terms = isLookedUp || shardCount >= MIN_LOOKUP_SHARD_COUNT ? lookUpTerms() : null;
+    TermMatches allTerms =
+        isLookedUp || shardCount >= MIN_LOOKUP_SHARD_COUNT ? lookUpTerms() : null;
     for (Candidates part : candidates) {
+      TermMatches terms =
+          part.set.distinctIndices.stream().allMatch(this::appliesTo) ? allTerms : null;
       List<TermMatches.Match> matches =
           terms == null ? null : part.set.summaries.listMatches(terms);
       if (matches == null || !part.set.isUnchanged()) {
@@ -211,6 +214,10 @@ final class DeferredShards {
         terms != null && current != null && current.key() == summary.key()
             ? terms.getCount(summary)
             : TermMatches.UNKNOWN);
+  }
+
+  private boolean appliesTo(IndexInfo index) {
+    return lookup != null && lookup.appliesTo(index);
   }
 
   private @Nullable IndexInfo findIndex(ShardSummary summary) {

@@ -9,6 +9,7 @@ import dev.convoy.index.directory.CopyCoverage;
 import dev.convoy.index.directory.SummarySet;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.directory.TermMatches;
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
@@ -145,6 +146,20 @@ class TermDirectoryTest {
     assertEqualResults();
 
     runMaintenance();
+    assertEqualResults();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{'type':'alias','path':'tag'}", "{'type':'constant_keyword','value':'t3'}"})
+  void fieldThatOnlyTheCatalogHasIsSearched(String definition) throws IOException {
+    Mapping update =
+        Mapping.parse("{'properties':{'unmapped':%s}}".formatted(definition).replace('\'', '"'));
+    cluster.updateIndex(
+        3,
+        index ->
+            index.setMappingJson(Mapping.parse(index.getMappingJson()).merge(update).toJson()));
+
     assertEqualResults();
   }
 
