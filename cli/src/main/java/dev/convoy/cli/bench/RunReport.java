@@ -40,6 +40,7 @@ final class RunReport {
     recorder.finishInterval(true);
     putFigure(name + "_p50_ms", recorder.getPercentileMillis(50));
     putFigure(name + "_p99_ms", recorder.getPercentileMillis(99));
+    putFigure(name + "_p999_ms", recorder.getPercentileMillis(99.9));
     putFigure(name + "_max_ms", recorder.getPercentileMillis(100));
   }
 
