@@ -68,6 +68,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
 
   // Confined to writeExecutor.
   private final SyncedPosition synced;
+  private final SpareSegment spare;
   private SegmentWriter writer;
   private boolean isWaitingForSpace;
 
@@ -81,9 +82,10 @@ public final class FileWriteAheadLog implements WriteAheadLog {
     this.listener = listener;
     this.oldestSegment = oldestSegment;
     this.currentSegment = currentSegment;
+    this.spare = new SpareSegment(directory, deleteExecutor);
     this.synced = new SyncedPosition(directory);
     try {
-      this.writer = SegmentWriter.create(directory, currentSegment);
+      this.writer = SegmentWriter.create(directory, currentSegment, null);
     } catch (IOException e) {
       synced.close();
       throw e;
@@ -256,7 +258,8 @@ public final class FileWriteAheadLog implements WriteAheadLog {
         case Append first -> commitGroup(first);
         case StartSegment(long segment) -> {
           try (SegmentWriter previous = writer) {
-            retryOnFullDisk(() -> writer = SegmentWriter.create(directory, segment));
+            retryOnFullDisk(
+                () -> writer = SegmentWriter.create(directory, segment, spare.pollFile()));
             retryOnFullDisk(previous::seal);
           }
         }
@@ -285,6 +288,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
     queuedBytes.addAndGet(-batchBytes);
     recordSync(syncsPosition);
     listener.onDurable(ticket);
+    spare.prepareIfDue(writer.getPosition());
   }
 
   private void recordSync(boolean syncsPosition) throws IOException {

@@ -17,11 +17,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Appends batches to one segment, keeping the invariants of {@link SegmentFormat}. */
 final class SegmentWriter implements Closeable {
   /** An fdatasync that overwrites allocated blocks writes no file system metadata. */
-  private static final int ZERO_FILL_BYTES = 1 << 20;
+  static final int ZERO_FILL_BYTES = 1 << 20;
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(16 << 10).asReadOnlyBuffer();
   private static final SecureRandom SALT_GENERATOR = new SecureRandom();
@@ -40,11 +41,15 @@ final class SegmentWriter implements Closeable {
     this.position = position;
   }
 
-  /** Creates an empty segment atomically and durably. */
-  static SegmentWriter create(Path directory, long segment) throws IOException {
+  /** Creates an empty segment atomically and durably, from {@code zeroFile} if there is one. */
+  static SegmentWriter create(Path directory, long segment, @Nullable Path zeroFile)
+      throws IOException {
     long salt = SALT_GENERATOR.nextLong();
-    Path temporary = directory.resolve("next.tmp");
-    try (FileChannel channel = FileChannel.open(temporary, CREATE, TRUNCATE_EXISTING, WRITE)) {
+    Path temporary = zeroFile == null ? directory.resolve("next.tmp") : zeroFile;
+    try (FileChannel channel =
+        zeroFile == null
+            ? FileChannel.open(temporary, CREATE, TRUNCATE_EXISTING, WRITE)
+            : FileChannel.open(zeroFile, WRITE)) {
       DurableFiles.writeFully(channel, ZEROS, 0);
       DurableFiles.writeFully(
           channel, SegmentFormat.encodeSegmentHeader(SegmentFormat.VERSION, segment, salt), 0);
@@ -67,7 +72,7 @@ final class SegmentWriter implements Closeable {
     }
     long end = SegmentFormat.alignOffset(position + BATCH_HEADER_BYTES + length);
     if (end + BATCH_HEADER_BYTES > fileSize) {
-      extendFile(end + ZERO_FILL_BYTES);
+      fileSize = appendZeros(channel, fileSize, end + ZERO_FILL_BYTES);
     }
     writeAtPosition(length, frames);
     channel.force(false);
@@ -79,6 +84,10 @@ final class SegmentWriter implements Closeable {
   void writeSyncMarker(SyncedPosition synced) throws IOException {
     writeAtPosition(SegmentFormat.SYNC_MARKER, List.of());
     synced.recordBatch(salt, lastBatchOffset);
+  }
+
+  long getPosition() {
+    return position;
   }
 
   void seal() throws IOException {
@@ -103,12 +112,13 @@ final class SegmentWriter implements Closeable {
     DurableFiles.writeFully(channel, batch, position);
   }
 
-  private void extendFile(long minimumSize) throws IOException {
+  /** Extends a file of {@code fileSize} bytes durably, and returns its new size. */
+  static long appendZeros(FileChannel channel, long fileSize, long minimumSize) throws IOException {
     long size = fileSize;
     for (; size < minimumSize; size += ZEROS.capacity()) {
       DurableFiles.writeFully(channel, ZEROS, size);
     }
     channel.force(false);
-    fileSize = size;
+    return size;
   }
 }

@@ -174,12 +174,35 @@ class FileWriteAheadLogTest implements WriteAheadLog.Listener {
     try (WriteAheadLog log = openLog(directory)) {
       appendDurably(log, "first");
     }
-    SegmentWriter.create(directory, 2).close();
+    SegmentWriter.create(directory, 2, null).close();
     try (WriteAheadLog log = openLog(directory)) {
       appendDurably(log, "second");
     }
     openLog(directory).close();
     assertThat(replayed).containsExactly("1:first", "3:second");
+  }
+
+  @Test
+  void busyLogStartsItsNextSegmentInAPreparedFile() throws Exception {
+    String large = "x".repeat((int) SpareSegment.MIN_USED_BYTES);
+    Path spare = directory.resolve(SpareSegment.FILE_NAME);
+    try (WriteAheadLog log = openLog(directory)) {
+      appendDurably(log, large);
+      // This task follows the preparation on the same thread.
+      log.replaySealedSegments((_, _) -> {}).join();
+      log.startSegment();
+      appendDurably(log, "second");
+      assertThat(SegmentFormat.resolvePath(directory, 2)).hasSize(SpareSegment.FILE_BYTES);
+      log.startSegment();
+      appendDurably(log, "third");
+      assertThat(Files.size(SegmentFormat.resolvePath(directory, 3))).isLessThan(1 << 20);
+    }
+    Files.writeString(spare, "from an interrupted preparation");
+
+    openLog(directory).close();
+
+    assertThat(replayed).containsExactly("1:" + large, "2:second", "3:third");
+    assertThat(spare).doesNotExist();
   }
 
   @Test
