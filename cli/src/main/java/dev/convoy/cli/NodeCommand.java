@@ -4,11 +4,14 @@ import dev.convoy.server.Node;
 import dev.convoy.server.config.ConfigException;
 import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.runtime.QueuedOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,9 +27,11 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    System.setErr(new PrintStream(new QueuedOutputStream(System.err), false, System.err.charset()));
+    var startedNode = new AtomicReference<@Nullable Node>();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(startedNode.get()), "shutdown"));
     try {
-      Node node = Node.start(readConfig());
-      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+      startedNode.set(Node.start(readConfig()));
     } catch (ConfigException invalid) {
       System.err.println("convoy: " + configFile + ": " + invalid.getMessage());
       return 1;
@@ -38,6 +43,17 @@ final class NodeCommand implements Callable<Integer> {
     }
     Thread.currentThread().join();
     return 0;
+  }
+
+  /** Closing standard error writes what the log has queued. */
+  private static void stopNode(@Nullable Node node) {
+    try {
+      if (node != null) {
+        node.close();
+      }
+    } finally {
+      System.err.close();
+    }
   }
 
   private NodeConfig readConfig() throws IOException {

@@ -10,10 +10,13 @@ public final class FailStop {
 
   private FailStop() {}
 
-  public static void haltNode(String component, Throwable failure) {
+  /** A second caller waits, because its halt could cut off the first one's message. */
+  public static synchronized void haltNode(String component, Throwable failure) {
     try {
       LOGGER.error("stopping the node because {} failed", component, failure);
     } finally {
+      // Writes what the log has queued.
+      System.err.close();
       // Shutdown hooks must not run: they would record a clean shutdown.
       Runtime.getRuntime().halt(EXIT_STATUS);
     }
