@@ -19,6 +19,7 @@ final class NodeLog implements LogRetention.Host {
   private final Deque<PendingFrame> pendingFrames = new ArrayDeque<>();
 
   private long tickCount;
+  private long frameCount;
 
   private record PendingFrame(long ticket, int byteCount, long appendedNanos) {}
 
@@ -40,6 +41,11 @@ final class NodeLog implements LogRetention.Host {
     context.memory.addQueuedBytes(frame.length);
     pendingFrames.add(new PendingFrame(ticket, frame.length, System.nanoTime()));
     log.append(frame, ticket, syncsPosition);
+    frameCount++;
+  }
+
+  long getFrameCount() {
+    return frameCount;
   }
 
   void onDurable(long ticket) {

@@ -1,50 +1,108 @@
 package dev.convoy.server.shard;
 
+import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.monitor.WriteStage;
+import dev.convoy.server.runtime.NodeExecutors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
-/** Collects the responses to one coordinator's writes on this node, and times their stages. */
+/** Runs one coordinator's writes on this node, collects their responses and times their stages. */
 final class PrimaryRequest {
+  /** About half a millisecond of validation, which is worth waking another thread. */
+  private static final int MIN_ITEMS_PER_WORKER = 128;
+
+  /** The protocol loop encodes this many results in less time than it takes to wake a worker. */
+  private static final int MAX_INLINE_RESULTS = 1_024;
+
   private final ShardContext context;
+  private final WriteMeter meter;
+  private final List<ShardWrite> writes;
+  private final BiConsumer<ShardWrite, Consumer<ShardWriteResponse>> submitter;
+  private final int itemCount;
   private final CompletableFuture<List<ShardWriteResponse>> future = new CompletableFuture<>();
   private final ShardWriteResponse[] responses;
-  private final AtomicInteger remainingCount;
-  private volatile long stageStartNanos = System.nanoTime();
+  private final AtomicInteger nextIndex = new AtomicInteger();
+  private final AtomicInteger unvalidatedCount;
+  private final AtomicInteger unansweredCount;
+  private final long arrivalNanos = System.nanoTime();
+  private volatile long stageStartNanos = arrivalNanos;
 
-  PrimaryRequest(int writeCount, ShardContext context) {
+  /** {@code submitter} validates one write, and later calls its second argument once. */
+  PrimaryRequest(
+      ShardContext context,
+      WriteMeter meter,
+      List<ShardWrite> writes,
+      BiConsumer<ShardWrite, Consumer<ShardWriteResponse>> submitter) {
     this.context = context;
-    responses = new ShardWriteResponse[writeCount];
-    remainingCount = new AtomicInteger(writeCount);
+    this.meter = meter;
+    this.writes = writes;
+    this.submitter = submitter;
+    itemCount = writes.stream().mapToInt(write -> write.items().size()).sum();
+    responses = new ShardWriteResponse[writes.size()];
+    unvalidatedCount = new AtomicInteger(writes.size());
+    unansweredCount = new AtomicInteger(writes.size());
   }
 
-  CompletableFuture<List<ShardWriteResponse>> getFuture() {
+  /** Throws a 429 if {@code queue} is too long. */
+  CompletableFuture<List<ShardWriteResponse>> start(WriteQueue queue) {
+    meter.recordOffer(itemCount);
+    queue.submit(
+        itemCount,
+        () -> {
+          finishStage(WriteStage.QUEUE);
+          meter.recordQueueDelay(System.nanoTime() - arrivalNanos);
+          if (queue.isEmpty()) {
+            startHelpers();
+          }
+          validateWrites();
+        });
     return future;
   }
 
-  void onValidationStarted() {
-    finishStage(WriteStage.QUEUE);
+  private void startHelpers() {
+    int maxWorkerCount = Math.min(writes.size(), NodeExecutors.CORE_COUNT);
+    try {
+      for (int count = Math.min(maxWorkerCount, itemCount / MIN_ITEMS_PER_WORKER);
+          count > 1;
+          count--) {
+        context.workers.execute(this::validateWrites);
+      }
+    } catch (RejectedExecutionException _) {
+      // The node is stopping, and this thread validates all writes.
+    }
   }
 
-  /** Wakes the protocol loop, which then logs all records of the request with one flush. */
-  void onValidationFinished() {
-    finishStage(WriteStage.VALIDATE);
-    context.loop.execute(() -> finishStage(WriteStage.LOOP));
+  /** Takes writes until none is left, so a helper that starts late delays nothing. */
+  private void validateWrites() {
+    int validatedCount = 0;
+    for (int index; (index = nextIndex.getAndIncrement()) < writes.size(); validatedCount++) {
+      int position = index;
+      submitter.accept(writes.get(index), response -> addResponse(position, response));
+    }
+    if (validatedCount > 0 && unvalidatedCount.addAndGet(-validatedCount) == 0) {
+      finishStage(WriteStage.VALIDATE);
+      // Only this wakes the loop, so that it logs all records of the request with one flush.
+      context.loop.execute(() -> finishStage(WriteStage.LOOP));
+    }
   }
 
-  /** Thread-safe. Call it once for each {@code position}. */
-  void addResponse(int position, ShardWriteResponse response) {
+  private void addResponse(int position, ShardWriteResponse response) {
     responses[position] = response;
-    if (remainingCount.decrementAndGet() == 0) {
+    if (unansweredCount.decrementAndGet() == 0) {
       long committedNanos = context.writeStages.finishStage(WriteStage.COMMIT, stageStartNanos);
-      context.completions.execute(
-          () -> {
-            future.complete(Arrays.asList(responses));
-            context.writeStages.finishStage(WriteStage.RESPOND, committedNanos);
-          });
+      (itemCount <= MAX_INLINE_RESULTS ? context.shortCompletions : context.completions)
+          .execute(
+              () -> {
+                meter.recordAnswer(System.nanoTime() - arrivalNanos);
+                future.complete(Arrays.asList(responses));
+                context.writeStages.finishStage(WriteStage.RESPOND, committedNanos);
+              });
     }
   }
 

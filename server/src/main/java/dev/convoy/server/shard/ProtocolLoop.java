@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * The thread that owns the replication state machine.
@@ -17,8 +18,9 @@ final class ProtocolLoop implements Executor {
   private static final int MAX_TASKS_PER_FLUSH = 4096;
 
   /**
-   * The mean interval between flushes under load. Each costs an fsync, a message per peer and
-   * several thread wake-ups, however little it holds. See journal/write-latency.md.
+   * The mean interval between log frames under load. Each costs an fsync, a message per peer and
+   * several thread wake-ups, however little it holds. Its acknowledgements do not count. See
+   * journal/write-latency.md.
    */
   private static final long FLUSH_INTERVAL_NANOS = 1_000_000;
 
@@ -30,7 +32,8 @@ final class ProtocolLoop implements Executor {
   private volatile boolean stopped;
   private volatile boolean idle;
 
-  ProtocolLoop(Runnable tickAction, Runnable flushAction) {
+  /** {@code flushAction} returns whether it wrote to the log. */
+  ProtocolLoop(Runnable tickAction, BooleanSupplier flushAction) {
     thread =
         Thread.ofPlatform()
             .name("replication")
@@ -89,7 +92,7 @@ final class ProtocolLoop implements Executor {
     thread.join();
   }
 
-  private void runTasks(Runnable tickAction, Runnable flushAction) {
+  private void runTasks(Runnable tickAction, BooleanSupplier flushAction) {
     long nextTickNanos = System.nanoTime();
     long nextFlushNanos = nextTickNanos;
     while (!stopped) {
@@ -110,7 +113,9 @@ final class ProtocolLoop implements Executor {
         nextTickNanos = nowNanos + ReplicationNode.TICK_INTERVAL.toNanos();
         tickAction.run();
       }
-      flushAction.run();
+      if (!flushAction.getAsBoolean()) {
+        continue;
+      }
       long creditNanos =
           Math.clamp(nowNanos - nextFlushNanos, 0, MAX_BURST_FLUSHES * FLUSH_INTERVAL_NANOS);
       nextFlushNanos = nowNanos - creditNanos + FLUSH_INTERVAL_NANOS;

@@ -106,6 +106,13 @@ final class ReplicationDriver {
     log.onDurable(ticket);
   }
 
+  /** Returns whether the flush wrote a log frame. */
+  boolean flush() {
+    long frameCount = log.getFrameCount();
+    context.protocol.getReplication().flush();
+    return log.getFrameCount() > frameCount;
+  }
+
   void tick() {
     long freshAtNanos = context.metadata.getCatalogFreshAtNanos();
     if (context.metadata.getState().version() == context.protocol.getState().version()) {

@@ -54,6 +54,11 @@ final class ShardContext {
   /** Completes callers' futures, whose continuations must not run on the protocol loop. */
   final BatchingExecutor completions;
 
+  /**
+   * Completes futures with brief continuations on the loop itself, outside the protocol's calls.
+   */
+  final BatchingExecutor shortCompletions;
+
   ShardContext(
       String nodeName,
       DataDirectory directory,
@@ -98,6 +103,7 @@ final class ShardContext {
             System::nanoTime,
             writeStages);
     applies = new BatchingExecutor(loop, workers);
+    shortCompletions = new BatchingExecutor(loop, Runnable::run);
     completions = new BatchingExecutor(loop, executors.requestWorkers);
   }
 

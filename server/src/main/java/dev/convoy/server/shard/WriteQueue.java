@@ -43,6 +43,10 @@ final class WriteQueue {
         });
   }
 
+  boolean isEmpty() {
+    return queuedItemCount.get() == 0;
+  }
+
   boolean isBacklogged() {
     return exceedsDelay(BACKLOG_DELAY_NANOS);
   }
