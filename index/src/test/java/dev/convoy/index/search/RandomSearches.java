@@ -61,7 +61,7 @@ final class RandomSearches {
         "location",
         "%.3f,%.3f".formatted(random.nextDouble(-60, 90), random.nextDouble(-180, 180)));
     if (random.nextInt(4) > 0) {
-      document.put("wide", random.nextLong() >> 8 * drawSkewed(8));
+      document.put("wide", random.nextLong() >> (8 * drawSkewed(8)));
       document.put("address", "10.%d.%d.1".formatted(random.nextInt(4), drawSkewed(200)));
       document.put("ratio", random.nextInt(9) == 0 ? -0.0 : (random.nextInt(400) - 200) / 10.0);
     }

@@ -81,7 +81,7 @@ final class HistogramKeys {
 
       @Override
       public long getMaxKey() {
-        return distinct.length - 1;
+        return distinct.length - 1L;
       }
 
       @Override

@@ -92,7 +92,7 @@ final class AggregationPass {
   }
 
   private void addParts(DocumentSet matches, BitSet readers) {
-    long span = matches.getEndDoc() - matches.getStartDoc();
+    long span = (long) matches.getEndDoc() - matches.getStartDoc();
     long step = (span * PART_MATCH_COUNT / matches.getCount()) & -ColumnValues.BATCH_SIZE;
     for (long start = matches.getStartDoc() & -ColumnValues.BATCH_SIZE;
         start < matches.getEndDoc();

@@ -46,7 +46,7 @@ public final class FilterKeys implements KeySource {
 
   @Override
   public long getMaxKey() {
-    return queryCount - 1;
+    return queryCount - 1L;
   }
 
   @Override

@@ -71,7 +71,7 @@ public final class RangeKeys implements KeySource {
 
   @Override
   public long getMaxKey() {
-    return rangeCount - 1;
+    return rangeCount - 1L;
   }
 
   @Override

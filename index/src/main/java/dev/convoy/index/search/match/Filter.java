@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * matches in a segment, unless they contain a {@link General} one.
  */
 sealed interface Filter {
-  Filter ALL = new And(List.of());
-  Filter NONE = new Or(List.of());
 
   /** Returns null if nothing in {@code range} matches. */
   @Nullable SegmentClause open(SnapshotSearcher searcher, SegmentRange range) throws IOException;

@@ -39,8 +39,8 @@ final class FilterBuilder {
 
   private Filter convertQuery(Query query) {
     return switch (query) {
-      case MatchAllDocsQuery _ -> Filter.ALL;
-      case MatchNoDocsQuery _ -> Filter.NONE;
+      case MatchAllDocsQuery _ -> new Filter.And(List.of());
+      case MatchNoDocsQuery _ -> new Filter.Or(List.of());
       case ConstantScoreQuery constant -> convertQuery(constant.getQuery());
       case BoostQuery boosted -> convertQuery(boosted.getQuery());
       case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> convertBoolean(bool);

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -52,7 +53,7 @@ final class SearchScheduler implements Executor {
           new Level(FIRST_QUANTUM_NANOS),
           new Level(SECOND_QUANTUM_NANOS),
           new Level(Long.MAX_VALUE));
-  private volatile int runningCount;
+  private final AtomicInteger runningCount = new AtomicInteger();
   private long finishedTaskNanos;
   private boolean isTimerSet;
 
@@ -134,7 +135,7 @@ final class SearchScheduler implements Executor {
 
   /** A task waits only while at least {@code levelCapacity} run. */
   int countRunningTasks() {
-    return runningCount;
+    return runningCount.get();
   }
 
   /** Returns the total time for which tasks have run so far. */
@@ -206,7 +207,7 @@ final class SearchScheduler implements Executor {
     List<Task> started;
     synchronized (this) {
       levels.get(task.level).running.remove(task);
-      runningCount = runningCount - 1;
+      runningCount.decrementAndGet();
       finishedTaskNanos += clock.getAsLong() - task.startNanos;
       started = rebalanceLevels();
     }
@@ -242,11 +243,11 @@ final class SearchScheduler implements Executor {
       demoteTasks(level, nowNanos);
       while (!level.waiting.isEmpty()
           && level.running.size() < levelCapacity
-          && runningCount < THREADS_PER_CORE * levelCapacity) {
+          && runningCount.get() < THREADS_PER_CORE * levelCapacity) {
         Task task = level.waiting.remove();
         task.startNanos = nowNanos;
         level.running.add(task);
-        runningCount = runningCount + 1;
+        runningCount.incrementAndGet();
         started.add(task);
       }
       for (int index = 0; index < level.running.size(); index++) {
