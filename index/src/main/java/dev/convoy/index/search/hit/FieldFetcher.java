@@ -122,9 +122,9 @@ public final class FieldFetcher {
     if (Mapping.isMetadataField(pattern)) {
       throw Options.createError("[fields] cannot return the metadata field [" + pattern + "]");
     }
-    return Stream.ofNullable(
-            isDocValue ? Fields.findDocValuesField(mapping, pattern) : mapping.findField(pattern))
-        .toList();
+    MappedField field =
+        isDocValue ? Fields.findDocValuesField(mapping, pattern) : mapping.findField(pattern);
+    return field == null ? List.of() : List.of(field);
   }
 
   private static List<?> formatValues(Selection selection, List<Object> values) {
