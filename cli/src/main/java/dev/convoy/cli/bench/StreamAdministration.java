@@ -64,16 +64,20 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
   }
 
   void flushStreams() {
-    postToAllRegions("/_flush");
+    postToRegions(topology.regions(), "/_flush");
   }
 
+  /** Followers seal after their leader, as they do by themselves. */
   void sealStreams() {
-    postToAllRegions("/_forcemerge");
+    List<Region> writeRegions = topology.getWriteRegions();
+    postToRegions(writeRegions, "/_forcemerge");
+    postToRegions(
+        topology.regions().subList(writeRegions.size(), topology.regions().size()), "/_forcemerge");
   }
 
-  private void postToAllRegions(String action) {
+  private void postToRegions(List<Region> regions, String action) {
     List<CompletableFuture<JsonNode>> responses =
-        topology.regions().stream()
+        regions.stream()
             .map(
                 region ->
                     send(region.selectUrl(0), HttpMethod.POST, getWildcardPath() + action, ""))
