@@ -37,6 +37,13 @@ public interface InvertedIndex {
    */
   void visitTokens(int[] documentMap, TokenVisitor visitor);
 
+  /**
+   * Sets element {@code firstId + id} of {@code counts}, which is 0, to the visits of each term.
+   */
+  default void countTokens(int[] documentMap, int[] counts, int firstId) {
+    visitTokens(documentMap, (id, _, _) -> counts[firstId + id]++);
+  }
+
   /** Receives one occurrence of the term {@code id}. */
   interface TokenVisitor {
     void visitToken(int id, int document, int position);

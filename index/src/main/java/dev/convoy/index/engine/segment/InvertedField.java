@@ -5,7 +5,6 @@ import dev.convoy.index.engine.column.RadixSort;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,9 @@ record InvertedField(
     int[] postingEnds,
     long[] postings,
     long @Nullable [] docFreqs) {
+  private interface SourceVisitor {
+    void visitSource(InvertedIndex source, int[] documentMap, int firstId);
+  }
 
   /**
    * {@code buffer} holds global term ids by document. They are replaced by ordinals, and the
@@ -52,16 +54,19 @@ record InvertedField(
   static InvertedField invertText(FieldSources field, int maxDoc, TermMerger.TermConsumer terms)
       throws IOException {
     int[] counts = new int[field.countTerms()];
-    visitTokens(field, firstId -> (id, _, _) -> counts[firstId + id]++);
+    visitSources(
+        field, (source, documentMap, firstId) -> source.countTokens(documentMap, counts, firstId));
     int[] ordinals = counts.clone();
     int[] offsets = computeOffsets(counts, ordinals, TermMerger.mergeTerms(field, ordinals, terms));
     long[] postings = new long[Arrays.stream(counts).sum()];
-    visitTokens(
+    visitSources(
         field,
-        firstId ->
-            (id, document, position) ->
-                postings[offsets[ordinals[firstId + id]]++] =
-                    ((long) document << Integer.SIZE) | position);
+        (source, documentMap, firstId) ->
+            source.visitTokens(
+                documentMap,
+                (id, document, position) ->
+                    postings[offsets[ordinals[firstId + id]]++] =
+                        ((long) document << Integer.SIZE) | position));
 
     var documents = new FixedBitSet(maxDoc);
     long[] docFreqs = new long[offsets.length];
@@ -84,8 +89,7 @@ record InvertedField(
   }
 
   /** Visits the newest source first, whose documents mostly come first. */
-  private static void visitTokens(
-      FieldSources field, IntFunction<InvertedIndex.TokenVisitor> visitorByFirstId) {
+  private static void visitSources(FieldSources field, SourceVisitor visitor) {
     List<InvertedIndex> sources = field.listTerms();
     int firstId = field.countTerms();
     for (int source = sources.size() - 1; source >= 0; source--) {
@@ -93,7 +97,7 @@ record InvertedField(
       firstId -= terms.getStatistics().termCount();
       int[] documentMap = field.documentMaps().get(source);
       if (Arrays.stream(documentMap).anyMatch(document -> document >= 0)) {
-        terms.visitTokens(documentMap, visitorByFirstId.apply(firstId));
+        visitor.visitSource(terms, documentMap, firstId);
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.convoy.index.engine.segment.encoding.PackedArray;
 import dev.convoy.index.engine.segment.encoding.SegmentInput;
 import dev.convoy.index.engine.segment.encoding.TermDictionary;
 import dev.convoy.model.ByteReader;
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,22 @@ record SegmentInvertedIndex(
   @Override
   public void visitTokens(int[] documentMap, TokenVisitor visitor) {
     visitConcatenatedPostings(this, document -> documentMap[document], visitor);
+  }
+
+  /** Unless documents are dropped, the lengths of the postings save a pass over them. */
+  @Override
+  public void countTokens(int[] documentMap, int[] counts, int firstId) {
+    if (Arrays.stream(documentMap).anyMatch(document -> document < 0)) {
+      InvertedIndex.super.countTokens(documentMap, counts, firstId);
+      return;
+    }
+    LongArray ends = postingEnds.openScanner();
+    int previousEnd = 0;
+    for (int id = 0; id < statistics.termCount(); id++) {
+      int end = (int) ends.get(id);
+      counts[firstId + id] = end - previousEnd;
+      previousEnd = end;
+    }
   }
 
   /**
