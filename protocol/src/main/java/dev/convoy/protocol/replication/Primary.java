@@ -144,7 +144,7 @@ final class Primary implements CopyRole {
 
   void updateCommittedEnd() {
 
-    long end = Quorum.findMajorityValue(copy.getPlacement(), durableEndOfVoter);
+    long end = copy.getVoters().findMajorityValue(durableEndOfVoter);
     // Below termStart a voter's last term is still an old one, and a later election could lose it.
     if (end >= termStart) {
       copy.commit(end);
@@ -252,15 +252,15 @@ final class Primary implements CopyRole {
   }
 
   private long findMajoritySessionValue(long ownValue, ToLongFunction<SourceSession> getValue) {
-    return Quorum.findMajorityValue(
-        copy.getPlacement(),
-        voter -> {
-          if (voter.equals(node.nodeName)) {
-            return ownValue;
-          }
-          Feed feed = findFeed(voter);
-          return feed == null ? CopyStatus.NEVER : getValue.applyAsLong(feed.session);
-        });
+    return copy.getVoters()
+        .findMajorityValue(
+            voter -> {
+              if (voter.equals(node.nodeName)) {
+                return ownValue;
+              }
+              Feed feed = findFeed(voter);
+              return feed == null ? CopyStatus.NEVER : getValue.applyAsLong(feed.session);
+            });
   }
 
   private long findDurableEnd(String voter) {

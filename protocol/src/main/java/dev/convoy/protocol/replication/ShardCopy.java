@@ -31,6 +31,8 @@ final class ShardCopy {
   private final Runnable durableListener = this::onDurable;
   private ShardPlacement placement = ShardPlacement.getDefaultInstance();
   private IndexInfo index = IndexInfo.getDefaultInstance();
+  private Quorum.Voters voters = Quorum.Voters.of(placement);
+  private boolean shouldSyncLogPosition;
   private CopyRole role = CopyRole.Passive.UNASSIGNED;
 
   /** The kind of {@link #role} at the last {@link #setRole}. */
@@ -90,6 +92,10 @@ final class ShardCopy {
 
   ShardPlacement getPlacement() {
     return placement;
+  }
+
+  Quorum.Voters getVoters() {
+    return voters;
   }
 
   IndexInfo getIndex() {
@@ -184,8 +190,7 @@ final class ShardCopy {
   void updatePlacement(ShardPlacement newPlacement, IndexInfo newIndex) {
     boolean isNewTerm = newPlacement.getTerm() != placement.getTerm();
     TermHistory retainedHistory = findRetainedHistory(newPlacement);
-    placement = newPlacement;
-    index = newIndex;
+    setPlacement(newPlacement, newIndex);
     updateCompleteEpoch();
     if (isNewTerm) {
       enterTerm();
@@ -246,7 +251,7 @@ final class ShardCopy {
   void append(RecordBatch batch) {
     checkActive();
     log.append(batch, durableListener);
-    if (CopyFailurePolicy.shouldSyncLogPosition(placement, getIndex(), node.nodeName)) {
+    if (shouldSyncLogPosition) {
       node.logWriter.requestPositionSync();
     }
     for (Feed feed : feeds) {
@@ -379,9 +384,16 @@ final class ShardCopy {
     intake.onRoleAssigned(isPrimary || !wasPassive);
   }
 
+  private void setPlacement(ShardPlacement newPlacement, IndexInfo newIndex) {
+    placement = newPlacement;
+    index = newIndex;
+    voters = Quorum.Voters.of(placement);
+    shouldSyncLogPosition =
+        CopyFailurePolicy.shouldSyncLogPosition(placement, index, node.nodeName);
+  }
+
   private void inheritStateFrom(ShardCopy previous, CopyRole previousRole, boolean rebuilt) {
-    placement = previous.placement;
-    index = previous.index;
+    setPlacement(previous.placement, previous.index);
     updateCompleteEpoch();
     enterTerm();
     wasRebuilt = rebuilt;

@@ -4,6 +4,7 @@ import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.IndexInfo;
@@ -56,11 +57,24 @@ final class CopyMaintenance {
   private volatile boolean isWarmingUp;
   private volatile boolean isPreloaded;
   private volatile boolean hasCorruptFile;
+  private volatile @Nullable Role role;
   // Confined to the protocol loop.
   private long lastAppliedEnd;
   private long lastWriteNanos = System.nanoTime();
   private long searchIdleAtNanos = lastWriteNanos;
   private long uploadCheckAtNanos = lastWriteNanos;
+
+  /**
+   * What one cluster state expects of the copy.
+   *
+   * @param isLeaderGeneration whether searches are optional. The index notices if one arrives
+   * @param mayOmitColumns whether it is also a backup that will download its sealed files
+   */
+  private record Role(
+      long stateVersion,
+      boolean isReadReplica,
+      boolean isLeaderGeneration,
+      boolean mayOmitColumns) {}
 
   @FunctionalInterface
   private interface IndexOperation {
@@ -84,7 +98,7 @@ final class CopyMaintenance {
       isSearchExpected =
           nowNanos - searchIdleAtNanos < 0
               || copy.getState() == ShardService.State.RECOVERING
-              || isReadReplica();
+              || getRole().isReadReplica;
       lastAppliedEnd = index.getAppliedEnd();
       lastWriteNanos = nowNanos;
     }
@@ -94,10 +108,10 @@ final class CopyMaintenance {
     }
 
     Long dueNanos = mergeAtNanos;
-    if (index.lacksColumns() && !mayOmitColumns()) {
+    if (index.lacksColumns() && !getRole().mayOmitColumns) {
       startColumnBuild();
     } else if (dueNanos != null && nowNanos - dueNanos >= 0) {
-      startMerge(isLeaderGeneration() ? index::mergeLazily : index::merge);
+      startMerge(getRole().isLeaderGeneration ? index::mergeLazily : index::merge);
     }
     if (nowNanos - uploadCheckAtNanos >= 0) {
       // Randomized: uploads that start in the same tick take every core and delay acknowledgements.
@@ -124,20 +138,33 @@ final class CopyMaintenance {
     }
   }
 
-  /** Returns whether searches are optional here. The index notices by itself if one arrives. */
-  private boolean isLeaderGeneration() {
-    IndexInfo index = context.metadata.getState().indices().get(copy.getShardId().indexUuid());
-    return index != null && !index.getStream().isEmpty() && !isReadReplica();
+  /** Each tick asks every active copy, so the lookups in the cluster state are cached. */
+  private Role getRole() {
+    ClusterState state = context.metadata.getState();
+    Role current = role;
+    if (current == null || current.stateVersion != state.version()) {
+      current = computeRole(state);
+      role = current;
+    }
+    return current;
   }
 
-  /** Such a backup will take its sealed files from the store, and so may never need columns. */
-  private boolean mayOmitColumns() {
-    ShardPlacement placement = findPlacement();
-    return placement != null
-        && !placement.getPrimary().equals(context.nodeName)
-        && context.commitStore != null
-        && isLeaderGeneration()
-        && Capability.OMITTED_COLUMNS.isActive(context.metadata.getState().cluster());
+  private Role computeRole(ClusterState state) {
+    IndexInfo index = state.indices().get(copy.getShardId().indexUuid());
+    ShardPlacement placement = state.shards().get(copy.getShardId());
+    boolean isReadReplica =
+        (index != null && index.hasFollow())
+            || (placement != null && placement.getSearchReplicasList().contains(context.nodeName));
+    boolean isLeaderGeneration = index != null && !index.getStream().isEmpty() && !isReadReplica;
+    return new Role(
+        state.version(),
+        isReadReplica,
+        isLeaderGeneration,
+        isLeaderGeneration
+            && placement != null
+            && !placement.getPrimary().equals(context.nodeName)
+            && context.commitStore != null
+            && Capability.OMITTED_COLUMNS.isActive(state.cluster()));
   }
 
   /** Returns whether nothing becomes due until the next write or change of placement. */
@@ -238,7 +265,7 @@ final class CopyMaintenance {
 
   private CompletableFuture<?> flush() {
     return runAsync(
-            mayOmitColumns() ? copy.getIndex()::flushHistory : copy.getIndex()::flush,
+            getRole().mayOmitColumns ? copy.getIndex()::flushHistory : copy.getIndex()::flush,
             context.flushers,
             failure -> copy.failures.reportStepFailure(CopyFailureReporter.Step.FLUSH, failure))
         .thenRun(
@@ -267,13 +294,6 @@ final class CopyMaintenance {
       mergeAtNanos =
           System.nanoTime() + ThreadLocalRandom.current().nextLong(MAX_MERGE_DELAY_NANOS);
     }
-  }
-
-  private boolean isReadReplica() {
-    IndexInfo index = context.metadata.getState().indices().get(copy.getShardId().indexUuid());
-    ShardPlacement placement = findPlacement();
-    return (index != null && index.hasFollow())
-        || (placement != null && placement.getSearchReplicasList().contains(context.nodeName));
   }
 
   private boolean isUploadDue(boolean idle) {

@@ -9,6 +9,27 @@ import java.util.stream.Stream;
 
 /** Majorities of a shard's voters. During a voter change they are needed in both sets. */
 public final class Quorum {
+  /**
+   * The voters of a placement, for the test that follows every acknowledgement. The names are
+   * interned, because those in each of hundreds of placements would miss the CPU cache.
+   */
+  public record Voters(List<String> current, List<String> outgoing) {
+    public static Voters of(ShardPlacement placement) {
+      return new Voters(
+          internNames(placement.getVotersList()), internNames(placement.getOutgoingVotersList()));
+    }
+
+    /** Returns the highest value that a majority has reached. */
+    public long findMajorityValue(ToLongFunction<String> valueOfVoter) {
+      long value = findMedian(current, valueOfVoter);
+      return outgoing.isEmpty() ? value : Math.min(value, findMedian(outgoing, valueOfVoter));
+    }
+
+    private static List<String> internNames(List<String> names) {
+      return names.isEmpty() ? List.of() : names.stream().map(String::intern).toList();
+    }
+  }
+
   private Quorum() {}
 
   public static boolean isVoter(ShardPlacement placement, String node) {
@@ -67,10 +88,8 @@ public final class Quorum {
   /** Returns the highest value that a majority has reached. */
   public static long findMajorityValue(
       ShardPlacement placement, ToLongFunction<String> valueOfVoter) {
-    long value = findMedian(placement.getVotersList(), valueOfVoter);
-    return placement.getOutgoingVotersCount() == 0
-        ? value
-        : Math.min(value, findMedian(placement.getOutgoingVotersList(), valueOfVoter));
+    return new Voters(placement.getVotersList(), placement.getOutgoingVotersList())
+        .findMajorityValue(valueOfVoter);
   }
 
   private static long findMedian(List<String> voters, ToLongFunction<String> valueOfVoter) {
