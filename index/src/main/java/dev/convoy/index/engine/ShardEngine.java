@@ -303,8 +303,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public void buildColumns() throws IOException {
-    omittedColumns.requireColumns();
-    rewriter.buildColumns();
+    // A forced merge of a stream also reaches its empty write index.
+    if (appliedEnd > 0) {
+      omittedColumns.requireColumns();
+      rewriter.buildColumns();
+    }
   }
 
   private void flushTails(boolean mayOmitColumns) throws IOException {

@@ -65,6 +65,15 @@ class OmittedColumnsTest {
   }
 
   @Test
+  void useOfAnEmptyShardRequiresNoColumns() throws IOException {
+    backup.acquireSnapshot().close();
+    backup.forceMerge(1);
+    flushOperations();
+
+    assertThat(backup.lacksColumns()).isTrue();
+  }
+
+  @Test
   void explicitIdsBringBackColumnsAndMerges() throws IOException {
     for (int count = 0; count < MergeSelector.MIN_SOURCE_COUNT; count++) {
       flushOperations();
