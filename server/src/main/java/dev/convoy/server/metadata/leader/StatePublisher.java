@@ -35,12 +35,18 @@ public final class StatePublisher implements Closeable {
   /** A snapshot takes up to a second to encode, which must not delay the deltas. */
   private final Async snapshotThread;
 
-  private volatile EncodedDelta lastDelta = EncodedDelta.NONE;
-  private volatile EncodedDelta lastSnapshot = EncodedDelta.NONE;
+  /**
+   * Another cluster's delta is unbounded, and must not delay those that renew the nodes' leases.
+   */
+  private final Async catalogThread;
+
+  private final ChangeEncoder encoder;
 
   public StatePublisher(StateHistory history, NodeExecutors executors) {
     deltaThread = new Async(executors, "metadata-deltas");
     snapshotThread = new Async(executors, "metadata-snapshots");
+    catalogThread = new Async(executors, "metadata-catalogs");
+    encoder = new ChangeEncoder(history);
     this.history = history;
   }
 
@@ -72,9 +78,9 @@ public final class StatePublisher implements Closeable {
             changed ->
                 partCache.publishParts(
                     changed && mayContinue(request)
-                        ? encodeChange(request)
+                        ? encoder.encodeChange(request.getKnownVersion(), request.getMinVersion())
                         : List.of(ByteString.EMPTY)),
-            selectThread(request.getKnownVersion()));
+            selectThread(request.getKnownVersion(), deltaThread));
   }
 
   /** Completes with a {@link CatalogResponse} for the cluster of {@code sender}. */
@@ -113,53 +119,26 @@ public final class StatePublisher implements Closeable {
                   MetadataCodec.compress(
                       response, ClusterInfo.newBuilder().setFeatureLevel(featureLevel).build())));
         },
-        selectThread(baseVersion));
+        selectThread(baseVersion, catalogThread));
   }
 
   @Override
   public void close() {
     deltaThread.close();
     snapshotThread.close();
+    catalogThread.close();
   }
 
   private boolean mayContinue(MetadataFetchRequest request) {
     return MetadataRollbacks.mayContinue(history.getState(), request.getPosition());
   }
 
+  /** Runs on the calling thread: a part that waited for an encoder would restart its transfer. */
   private CompletableFuture<byte[]> fetchPart(MessagePart request) {
-    return CompletableFuture.supplyAsync(() -> partCache.getPart(request), deltaThread);
+    return CompletableFuture.completedFuture(request).thenApply(partCache::getPart);
   }
 
-  private Executor selectThread(long knownVersion) {
-    return history.isRetained(knownVersion) ? deltaThread : snapshotThread;
-  }
-
-  /** Most nodes ask for the same change, so it is compressed once. */
-  private List<ByteString> encodeChange(MetadataFetchRequest request) {
-    long baseVersion =
-        history.isRetained(request.getKnownVersion()) ? request.getKnownVersion() : 0;
-    EncodedDelta cached = baseVersion == 0 ? lastSnapshot : lastDelta;
-    if (cached.baseVersion() == baseVersion
-        && cached.version() >= request.getMinVersion()
-        && history.isRetained(cached.version())) {
-      return cached.parts();
-    }
-    StateHistory.Step change = history.getChangeSince(baseVersion);
-    MetadataDelta delta = change.delta();
-    var encoded =
-        new EncodedDelta(
-            delta.getBaseVersion(),
-            delta.getVersion(),
-            MessageParts.split(MetadataCodec.compress(delta, change.result().cluster())));
-    if (encoded.baseVersion() == 0) {
-      lastSnapshot = encoded;
-    } else {
-      lastDelta = encoded;
-    }
-    return encoded.parts();
-  }
-
-  private record EncodedDelta(long baseVersion, long version, List<ByteString> parts) {
-    static final EncodedDelta NONE = new EncodedDelta(-1, -1, List.of());
+  private Executor selectThread(long knownVersion, Executor threadOfDeltas) {
+    return history.isRetained(knownVersion) ? threadOfDeltas : snapshotThread;
   }
 }

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The committed state and its recent versions, from which readers get deltas. Thread-safe. */
@@ -22,9 +23,17 @@ public final class StateHistory {
   /** The objects of an entity, and the tree nodes that a change of it copies. */
   private static final int ENTITY_OVERHEAD_BYTES = 1_024;
 
+  /** Merging and encoding this many entities takes about 30 ms. */
+  private static final int MAX_INTERVAL_ENTITY_COUNT = 2_000;
+
   private final long maxRetainedBytes;
   private final VersionWaiters waiters = new VersionWaiters();
   private final TreeMap<Long, Step> stepsByBaseVersion = new TreeMap<>();
+
+  /** Versions that divide the history into intervals of few entities, or of one large step. */
+  private final TreeSet<Long> boundaries = new TreeSet<>();
+
+  private long intervalEntityCount;
   private volatile ClusterState state = ClusterState.EMPTY;
   private long versionTag;
   private long retainedBytes;
@@ -56,6 +65,7 @@ public final class StateHistory {
       }
       stepsByBaseVersion.put(state.version(), new Step(state, versionTag, next, nextTag, delta));
       retainedBytes += estimateRetainedBytes(state, delta);
+      extendInterval(countEntities(delta));
       state = next;
       versionTag = nextTag;
     }
@@ -65,6 +75,7 @@ public final class StateHistory {
   void reset(ClusterState snapshot, long snapshotTag) {
     synchronized (this) {
       stepsByBaseVersion.clear();
+      boundaries.clear();
       retainedBytes = 0;
       state = snapshot;
       versionTag = snapshotTag;
@@ -97,16 +108,60 @@ public final class StateHistory {
     if (steps == null) {
       return new Step(ClusterState.EMPTY, 0, current, currentTag, current.toSnapshot());
     }
-    if (steps.size() == 1) {
-      return steps.getFirst();
+    return steps.isEmpty()
+        ? new Step(
+            current,
+            currentTag,
+            current,
+            currentTag,
+            ChangedKeys.mergeDeltas(current, current, List.of()))
+        : mergeSteps(steps);
+  }
+
+  /**
+   * As {@link #getChangeSince}, but a delta ends at the first boundary from {@code minVersion} on.
+   * Its cost is then bounded, and readers that lag by different amounts next ask for the same one.
+   */
+  public Step getBoundedChangeSince(long version, long minVersion) {
+    List<Step> steps = List.of();
+    synchronized (this) {
+      Long boundary = boundaries.ceiling(Math.max(version + 1, minVersion));
+      if (boundary != null && isRetained(version)) {
+        steps = List.copyOf(stepsByBaseVersion.subMap(version, boundary).values());
+      }
     }
-    ClusterState base = steps.isEmpty() ? current : steps.getFirst().base();
+    return steps.isEmpty() ? getChangeSince(version) : mergeSteps(steps);
+  }
+
+  private static Step mergeSteps(List<Step> steps) {
+    Step first = steps.getFirst();
+    Step last = steps.getLast();
+    if (steps.size() == 1) {
+      return first;
+    }
+    List<MetadataDelta> deltas = steps.stream().map(Step::delta).toList();
     return new Step(
-        base,
-        steps.isEmpty() ? currentTag : steps.getFirst().baseTag(),
-        current,
-        currentTag,
-        ChangedKeys.mergeDeltas(base, current, steps.stream().map(Step::delta).toList()));
+        first.base(),
+        first.baseTag(),
+        last.result(),
+        last.resultTag(),
+        ChangedKeys.mergeDeltas(first.base(), last.result(), deltas));
+  }
+
+  /** Accounts for the step from the current state. */
+  private void extendInterval(long entityCount) {
+    intervalEntityCount += entityCount;
+    if (intervalEntityCount > MAX_INTERVAL_ENTITY_COUNT) {
+      boundaries.add(state.version());
+      intervalEntityCount = entityCount;
+    }
+    boundaries.headSet(stepsByBaseVersion.firstKey()).clear();
+  }
+
+  private static long countEntities(MetadataDelta delta) {
+    return delta.getAllFields().values().stream()
+        .mapToLong(value -> value instanceof List<?> list ? list.size() : 1)
+        .sum();
   }
 
   /** Returns the heap that {@code base} does not share with its successor. */
@@ -125,11 +180,7 @@ public final class StateHistory {
     Stream.concat(delta.getResourcesList().stream(), delta.getRemovedResourcesList().stream())
         .flatMap(key -> Stream.ofNullable(base.findResource(key.getKind(), key.getName())))
         .forEach(resource -> replacedTexts.add(resource.getJson()));
-    long entityCount =
-        delta.getAllFields().values().stream()
-            .mapToLong(value -> value instanceof List<?> list ? list.size() : 1)
-            .sum();
-    return entityCount * ENTITY_OVERHEAD_BYTES
+    return countEntities(delta) * ENTITY_OVERHEAD_BYTES
         + delta.getStreamsList().stream().mapToLong(StreamInfo::getSerializedSize).sum()
         + replacedTexts.stream().mapToLong(String::length).sum();
   }
