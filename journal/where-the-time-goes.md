@@ -9,3 +9,69 @@ bulk a second, nor machines of different speeds, nor a cluster state that 320 no
 1. With 200 + 60 + 60 nodes, TLS and 168 generations, which stage of a bulk and of a search takes the time, on which machines, and why there?
 2. What breaks first at twice the load?
 3. What does a region failover cost with 67,000 shards, at full load?
+
+## Method
+
+`benchmarks/fleet` on 340 virtual machines: 200 + 60 + 60 data nodes of 2 cores with 4 GiB heaps, three dedicated controllers of 4 cores and one MinIO per region,
+and four drivers with 100 streams and 75,000 events/s each. Regions were 80, 140 and 70 ms apart. TLS and authentication were on. Everything is one run.
+
+These machines are a hard case. Their traffic passes through tunnels on their own cores, so a saturated node gets 1.3 of its 2 cores. A fixed loop took 0.5 to 1.5 times
+its median duration on them. The host took 2% of the median machine's time, 13% at p90, and over 15% on 18 of 200. A UDP round trip between two idle ones took 2.3 ms at p50 and 16 ms at p99.
+
+The history had 168 generations of 400 streams, 67,200 shards, but only 200 events per shard. Because it was created within minutes, it lay on the 36 nodes of each region that
+took writes, up to 7,000 copies on each; a real week spreads over all nodes.
+
+**The limit** of a request is calculated from the measured round trips between idle machines, resampled. A bulk needs one to the client, 1 ms of parsing, and the slowest of 12 primaries, each of
+which needs one to the coordinator, the faster of two to its backups, and 0.5 ms of fsync. A search needs two and 0.1 ms. The limit of CPU time is the sum of each stage's floor: 30 us per event.
+
+## First run: a5f08c15
+
+One driver searched its 168 generations. The other three ended when one node was silent for 5 s during `_forcemerge`, and were replaced by drivers with 300 new streams of one older generation.
+**No answer was wrong,** in 6.5 million searches and the counts of 78 million events. 26,000 events and 255 searches got 429. Every latency limit was missed.
+
+| | Limit of the hardware | Measured in the 45 calmest seconds | Whole run, per driver | Requirement |
+|---|---|---|---|---|
+| Acknowledgement, p50 / p99, ms | 14 / 48 | 43 / 79-479 in each 5 s | 56-63 / 7,100-8,200 | p99 100 |
+| Search, p50 / p99, ms | 5 / 24 | 5 / 156, on the nodes | 12-739 / 3,200-14,500 | p99 50 |
+| Staleness, p99, s | 0.17 | 0.6-3.1 | 12-24 | 1 |
+| CPU per event, us | 30 | 294 | 485 during the rollover and sealing | |
+
+| Phase | Half of the machines, s | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| Start until HTTP listens, 329 nodes | 18.5 | 20.9 | 21.5 | All wait for the controllers, which first touch their heaps |
+| Create and seal 67,200 shards, 36 primaries | 669 | 744 | 814 | A slower machine: it lost 19% to its host, and had the most shards |
+| Their backups have the sealed files, 72 nodes | 703 | 773 | 969 | Waiting for that primary. MinIO, at about 250 objects a second, set the pace of the others |
+| 400 rollovers under load, per driver | | | 1.2-2.0 | |
+
+Where the machines' time went in the calm 45 s, in percent of their cores. *Queued* is the time that threads waited for a core, so it can overlap the others.
+
+| Machines | Count | Computing: p50, p90, max | Sending (tunnels, kernel) | Disk | Stolen | Idle | Queued |
+|---|---|---|---|---|---|---|---|
+| Home primaries | 13 | 34, 46, 50 | 20 | 3 | 5 | 35 | 61 |
+| Home backups | 22 | 15, 18, 21 | 14 | 5 | 7 | 61 | 9 |
+| Other home nodes | 165 | 3, 6, 18 | 6 | 0 | 4 | 89 | 2 |
+| Follower nodes with copies | 72 | 29, 48, 56 | 16 | 0 | 6 | 45 | 47 |
+| Other follower nodes | 48 | 9, 15, 23 | 12 | 0 | 8 | 71 | 6 |
+
+| Stage of a bulk, ms | p50 | p99 |
+|---|---|---|
+| Receive; parse and route; render | 1.6; 2.8; 0.7 | 18; 20; 5 |
+| On one primary: queue; validate; commit on a majority, of which fsync | 0.1; 0.5; 3.5, 1.1 | 37; 8; 34, 15 |
+| The round trip to one primary | 9.4 | 140 |
+| **The slowest of 12 such round trips** | **33** | **837** |
+
+The slowest primary lost 20% of its time to its host, and committed in 140 ms at p99, where the median one took 12. CPU per event went to searches (the pools `transport`, `http` and `search`
+of the followers, 126 us), the write path at home (54), replication and indexing on the followers (29), the control plane and timers of mostly idle nodes (27), compilation (17), and the stores (9).
+
+So the fleet mostly **waited**, for a few machines that were **busy**. Three events made the whole run far worse than its calm part:
+
+| Event | Effect | Cause |
+|---|---|---|
+| A follower's three nodes with the hottest streams had no idle CPU | Search p99 of 3-15 s for minutes, and 30 s of staleness | Searches go only to a shard's three voters, while 24 nodes were idle. They queued up to 4,096 reads, and searches starved the indexing |
+| One of those nodes answered only some probes | Bulks stalled for 9 s, and got 429 | Home counted 98 of its own nodes as having a failed link, and held 21,000 elections, nearly all for old generations |
+| Home was cut off afterwards, almost without load | East acknowledged after 20 s, and from 4-14 s later refused most writes **for over 200 s**, until the run ended | [State distribution](state-distribution.md) collapsed under the role changes of 69,000 shards |
+
+The last breaks the promise of a takeover within a minute. Tests with one node per region could not show it. The second question, twice the load, was not asked, since the single load was too much.
+
+What went wrong in the method: the run cost 428 core-hours, and half of that was the preload, during which 230 machines were idle. Test a failover with history on fewer machines.
+A driver with a 20 GiB heap took 70 s to touch it; 8 GiB is enough.
