@@ -136,6 +136,8 @@ The [manual](../README.md#manual) describes today's.
 | [cost-of-safety-rules](cost-of-safety-rules.md) | What the failover, damage and memory rules cost |
 | [jvm-options](jvm-options.md) | Collection pauses and recompilation |
 | [scale](scale.md) | Runs on separate machines |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits |
+| [state-distribution](state-distribution.md) | Large changes of the cluster state on many nodes |
 | [benchmark-oracle](benchmark-oracle.md) | Checking every answer without slowing the load |
 | [link-emulator](link-emulator.md) | Zones and regions on one machine |
 
