@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.NodeInfo;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,60 @@ class FailureDetectorTest {
         .isFalse();
     runFor(2_100);
     assertThat(detector.hasRecentHeartbeat(NODE, nowNanos)).isFalse();
+  }
+
+  @Test
+  void punctualNodeOfACalmClusterIsDeadAfterOneSecond() {
+    runWithHeartbeats(11_000, 100, "a", "b", "c");
+    runWithHeartbeats(900, 100, "b", "c");
+    assertThat(detector.isAlive(NODE, nowNanos)).isTrue();
+    runWithHeartbeats(100, 100, "b", "c");
+    assertThat(detector.isAlive(NODE, nowNanos)).isFalse();
+
+    NodeInfo deadNode = NODE.toBuilder().setAlive(false).build();
+    runFor(500);
+    assertThat(detector.isAlive(deadNode, nowNanos)).isFalse();
+    runWithHeartbeats(100, 100, "a");
+    assertThat(detector.isAlive(deadNode, nowNanos)).isTrue();
+  }
+
+  @Test
+  void nodeThatWasLateRecentlyHasTwoSeconds() {
+    runWithHeartbeats(11_000, 100, "a", "b", "c");
+    runWithHeartbeats(400, 100, "b", "c");
+    runWithHeartbeats(5_000, 100, "a", "b", "c");
+    assertTimeoutIsTwoSeconds(100);
+  }
+
+  @Test
+  void nodeHasTwoSecondsWhileOthersAreLate() {
+    runWithHeartbeats(11_000, 100, "a", "b", "c");
+    assertTimeoutIsTwoSeconds(500);
+  }
+
+  @Test
+  void nodeHasTwoSecondsAfterAShortPauseOfTheController() {
+    runWithHeartbeats(11_000, 100, "a", "b", "c");
+    detector.recordHeartbeat("b", 2, nowNanos + TimeUnit.MILLISECONDS.toNanos(200));
+    detector.recordHeartbeat("c", 2, nowNanos + TimeUnit.MILLISECONDS.toNanos(200));
+    detector.recordHeartbeat("a", 2, nowNanos + TimeUnit.MILLISECONDS.toNanos(200));
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(300);
+    runWithHeartbeats(100, 100, "a", "b", "c");
+    assertTimeoutIsTwoSeconds(100);
+  }
+
+  private void assertTimeoutIsTwoSeconds(int otherIntervalMillis) {
+    runWithHeartbeats(1_500, otherIntervalMillis, "b", "c");
+    assertThat(detector.isAlive(NODE, nowNanos)).isTrue();
+    runWithHeartbeats(500, otherIntervalMillis, "b", "c");
+    assertThat(detector.isAlive(NODE, nowNanos)).isFalse();
+  }
+
+  private void runWithHeartbeats(int millis, int intervalMillis, String... nodes) {
+    for (int elapsed = 0; elapsed < millis; elapsed += intervalMillis) {
+      runFor(intervalMillis);
+      List.of(nodes).forEach(node -> detector.recordHeartbeat(node, 2, nowNanos));
+    }
   }
 
   private void runFor(int millis) {

@@ -259,6 +259,9 @@ public final class LeaderSession implements Closeable {
         LOGGER.info("node [{}] is {}", node.getName(), alive ? "alive again" : "unreachable");
         controller.setNodeAlive(node.getName(), alive, System.currentTimeMillis());
       }
+      if (context.detector().isOverdue(node, nowNanos)) {
+        loop.shortenNextTick();
+      }
       if (Boots.isCoveredByRestore(controller.getState().cluster(), node.getSessionId())
           && context.detector().hasRecentHeartbeat(node, nowNanos)) {
         controller.update(
