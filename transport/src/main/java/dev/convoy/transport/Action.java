@@ -17,6 +17,7 @@ public enum Action {
   FOLLOW_PACKED(81, Purpose.FOLLOWING, true),
   PAUSE_PACKING(82, Purpose.ADMINISTRATION, true),
   SHARD_WRITE(12, Purpose.FORWARDING, false),
+  RELAY(58, Purpose.FORWARDING, false),
   LEADER_WRITE(65, Purpose.FORWARDING, true),
   SHARD_ADMIN(13, Purpose.ADMINISTRATION, false),
   TAIL_FETCH(17, Purpose.FOLLOWING, true),

@@ -23,6 +23,9 @@ public enum Capability {
   /** The impairments THROTTLED, CPU_STEAL and SLOW_COMMITS. */
   SLOW_NODES(FeatureLevel.CAPABILITIES),
 
+  /** The action RELAY, which carries writes around a failed link. */
+  WRITE_RELAYS(FeatureLevel.CAPABILITIES),
+
   /** An alias can have a write index, which makes its JSON an object. */
   WRITE_ALIASES(FeatureLevel.CAPABILITIES),
 

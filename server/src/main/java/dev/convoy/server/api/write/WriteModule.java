@@ -7,6 +7,7 @@ import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.write.RelayingSender;
 import dev.convoy.server.write.TimeRangeReporter;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.server.write.WriteForwarder;
@@ -17,6 +18,7 @@ import java.util.function.Function;
 
 /** Wires the write path of a node. */
 public final class WriteModule implements Closeable {
+  private final RelayingSender sender;
   private final WriteCoordinator coordinator;
   private final LeaderForwarder forwarder;
   private final WriteEndpoints endpoints;
@@ -31,7 +33,16 @@ public final class WriteModule implements Closeable {
       Function<CheckpointToken, CompletableFuture<?>> refresher,
       HeapBudgets budgets,
       NodeExecutors executors) {
-    var sender = new WriteForwarder(nodeName, transport, shards::write, budgets.forwardedWrites);
+    var directSender =
+        new WriteForwarder(nodeName, transport, shards::write, budgets.forwardedWrites);
+    sender =
+        new RelayingSender(
+            nodeName,
+            directSender,
+            transport,
+            metadata::getState,
+            budgets.forwardedWrites,
+            executors);
     coordinator = new WriteCoordinator(nodeName, metadata, sender, budgets, executors);
     forwarder =
         new LeaderForwarder(
@@ -58,6 +69,7 @@ public final class WriteModule implements Closeable {
     endpoints.registerMetrics(monitor);
     coordinator.registerMetrics(monitor);
     monitor.addCounter("convoy.write.forwarded.items", forwarder::getForwardedItemCount);
+    monitor.addGauge("convoy.write.detours", sender::countDetours);
     monitor.addGauge("convoy.unfinished.generations", reporter::getUnfinishedCount);
   }
 
@@ -65,5 +77,6 @@ public final class WriteModule implements Closeable {
   public void close() {
     reporter.close();
     coordinator.close();
+    sender.close();
   }
 }
