@@ -94,6 +94,7 @@ final class ControllerProcess {
           loop.getWallTimeMillis());
     }
     catalog = new CatalogHost(this);
+    SimulatedSurveyor.start(this);
     loop.scheduleRepeatedly(TICK_NANOS, () -> submitTask(this::runMaintenance));
   }
 

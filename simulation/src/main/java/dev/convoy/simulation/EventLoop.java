@@ -16,6 +16,8 @@ final class EventLoop {
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private boolean paused;
   private boolean killed;
+  private long pausedAtNanos;
+  private long totalPausedNanos;
 
   EventLoop(Scheduler scheduler, Host host) {
     this.scheduler = scheduler;
@@ -70,14 +72,20 @@ final class EventLoop {
   }
 
   void pause() {
+    pausedAtNanos = paused ? pausedAtNanos : getNanoTime();
     paused = true;
   }
 
   void resume() {
+    totalPausedNanos += paused ? getNanoTime() - pausedAtNanos : 0;
     paused = false;
     while (!deferredTasks.isEmpty()) {
       execute(deferredTasks.remove());
     }
+  }
+
+  long getTotalPausedNanos() {
+    return totalPausedNanos;
   }
 
   void kill() {

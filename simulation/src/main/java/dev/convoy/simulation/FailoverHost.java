@@ -166,7 +166,7 @@ final class FailoverHost {
                 }));
   }
 
-  private static ShardSurvey sampleEnds(NodeProcess node) {
+  static ShardSurvey sampleEnds(NodeProcess node) {
     ShardSurvey.Builder response = ShardSurvey.newBuilder();
     for (SimulatedCopy copy : node.copies.values()) {
       ShardSample sample =

@@ -141,6 +141,7 @@ final class FaultInjector {
         machine.diskDelayNanos = scheduler.sampleNanos(20 * MILLISECOND, 2 * SECOND);
         scheduleRepair(durationNanos, () -> machine.diskDelayNanos = 0);
       }
+      case SLOW_NODE -> slowDown(machine, durationNanos);
       case OLD_DISK,
           EMPTY_DISK,
           CORRUPT_COPY,
@@ -248,6 +249,24 @@ final class FaultInjector {
     scheduleRepair(
         23 * SECOND,
         world.network.addDisruption(new Disruption(externalLinks, Network.Effect.DROP, 1)));
+  }
+
+  /** Simulated work takes no CPU time, so every cause but throttling only shows in the survey. */
+  private void slowDown(Machine machine, long durationNanos) {
+    NodeProcess process = machine.getProcess();
+    if (process == null) {
+      return;
+    }
+    if (random.nextBoolean()) {
+      process.load.symptom = scheduler.sampleElement(List.of(SimulatedLoad.Symptom.values()));
+      scheduleRepair(durationNanos, () -> process.load.symptom = SimulatedLoad.Symptom.NONE);
+      return;
+    }
+    long periodNanos = scheduler.sampleNanos(50 * MILLISECOND, 800 * MILLISECOND);
+    for (long nanos = 0; nanos < durationNanos; nanos += periodNanos) {
+      scheduleRepair(nanos, process.loop::pause);
+      scheduleRepair(nanos + periodNanos * 9 / 10, process.loop::resume);
+    }
   }
 
   private void crashMachine(Machine machine, long durationNanos) {

@@ -48,6 +48,8 @@ final class NodeProcess implements ReplicationHost {
   final EventLoop loop;
   final MetadataClient metadata;
   final SimulatedStoreMaintenance storeMaintenance;
+  final SimulatedDetours detours;
+  final SimulatedLoad load;
   final Map<ShardId, SimulatedCopy> copies = new LinkedHashMap<>();
   private final SimulatedLog log;
   private @Nullable ReplicationNode replication;
@@ -67,6 +69,8 @@ final class NodeProcess implements ReplicationHost {
             ticket -> callReplication(node -> node.onDurable(ticket)));
     metadata = new MetadataClient(this);
     storeMaintenance = new SimulatedStoreMaintenance(this);
+    detours = new SimulatedDetours(this);
+    load = new SimulatedLoad(loop);
   }
 
   ClusterState getState() {

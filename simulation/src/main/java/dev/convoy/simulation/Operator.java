@@ -183,6 +183,12 @@ final class Operator {
             .putUpdated(
                 "cluster.routing.allocation.node_left.delayed_timeout",
                 scheduler.sampleElement(List.of("1ms", "2s", "1m")));
+    if (world.scenario.faults().contains(Scenario.Fault.SLOW_NODE)) {
+      // Simulated clients exceed the low rates, so that groups get further replica sets.
+      settings.putUpdated(
+          "cluster.rollover.target_shard_write_rate",
+          scheduler.sampleElement(List.of("2", "10", "30000")));
+    }
     for (Region remote : world.regions) {
       if (!remote.equals(region)) {
         settings.putUpdated(

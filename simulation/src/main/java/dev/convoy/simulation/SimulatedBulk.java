@@ -13,6 +13,7 @@ import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.protocol.write.WriteAccess;
+import dev.convoy.protocol.write.WriteDetours;
 import dev.convoy.protocol.write.WriteHost;
 import java.time.Duration;
 import java.util.Collections;
@@ -96,23 +97,35 @@ final class SimulatedBulk implements WriteHost {
     Scheduler scheduler = world.scheduler;
     var answer = new CompletableFuture<List<ShardWriteResponse>>();
     var _ = answer.thenAccept(responses -> node.loop.schedule(0, () -> callback.accept(responses)));
+    List<ShardWriteResponse> lostResponses =
+        Collections.nCopies(writes.size(), new ShardWriteResponse.Retry(true));
+    WriteDetours.Request request =
+        node.detours.startRequest(primary, () -> answer.complete(lostResponses));
+    node.loop.schedule(timeout.toNanos(), () -> request.finish(false));
+    NodeInfo relay = request.getRelay();
+    if (relay != null) {
+      world.countEvent("relayed writes");
+    }
     Consumer<List<ShardWriteResponse>> responder =
-        responses -> world.network.send(machine.host, node.loop, () -> answer.complete(responses));
+        responses ->
+            node.detours.sendResponse(
+                machine,
+                relay,
+                () -> {
+                  request.finish(true);
+                  answer.complete(responses);
+                });
     boolean isDisturbed = world.faultsStarted && scheduler.sampleBoolean(0.1);
     if (isDisturbed && scheduler.random.nextBoolean()) {
       // The connection breaks.
-      node.loop.schedule(
-          Scheduler.MILLISECOND,
-          () ->
-              answer.complete(
-                  Collections.nCopies(writes.size(), new ShardWriteResponse.Retry(true))));
+      node.loop.schedule(Scheduler.MILLISECOND, () -> answer.complete(lostResponses));
     }
     // A request that waits for a worker can be overtaken by its retry.
     long queueNanos =
         isDisturbed ? scheduler.sampleNanos(Scheduler.MILLISECOND, Scheduler.SECOND) : 0;
     Consumer<NodeProcess> handler =
         remote -> remote.loop.schedule(queueNanos, () -> submitWrites(remote, writes, responder));
-    world.network.send(node.machine.host, machine.host, runOnce(() -> machine.execute(handler)));
+    node.detours.sendRequest(machine, relay, runOnce(() -> machine.execute(handler)));
   }
 
   @Override
