@@ -21,8 +21,9 @@ because the node's own threads cause most of it on two cores. An arithmetic mean
 
 ## Why roles do not oscillate
 
-- Load follows a primary to its successor. A node that uses 60% of its cores, or gets 1.5 times the median primary's events, is therefore never slow, but [overloaded](bursts.md).
+- Load follows a primary to its successor. A node that uses 65% of its CPU time, or gets 1.5 times the median primary's events, is therefore never slow, but [overloaded](bursts.md).
 - Each threshold is relative to the median node of the same round, so general overload moves nothing.
+- That was not enough for latencies. At three times the capacity one queue was always the longest, and its node was impaired three times in five minutes. The median primary must therefore be fast as well.
 - A primary's first 8 rounds do not count, because its code is not compiled yet.
 - An impairment ends only below half of its threshold, after 30 rounds. Each relapse multiplies that by four, up to an hour. A node that is slow whenever it has primaries is impaired five times in the first hour, and then once an hour.
 
@@ -31,3 +32,14 @@ because the node's own threads cause most of it on two cores. An arithmetic mean
 - A throttled node gets one round to hand over, and then the controller starts elections. A handover has three steps that each wait for the node to run.
 - A node with steal or slow commits keeps the primaries of rolled-over generations. After a week it has about 350, which take almost no writes.
 - Only a throttled node makes health yellow. With 5% of the machines slow, a large cluster would otherwise never be green, and a rolling restart waits for that.
+
+## An overloaded peer is not a failed link
+
+On 320 machines, one saturated follower node answered only some probes, so home impaired 98 of its 200 nodes for a failed link at once. That caused 21,000 elections,
+nearly all of old generations, and stalled bulks for 9 s. Three rules now bound such an error:
+
+- An address that over a tenth of the nodes miss, in several zones, is itself at fault. Failures within one zone still count, because that zone's link may be down.
+- At most about half of the nodes are impaired.
+- Old generations hand over at 250 a second. They cannot stay on a node without a link, because a fresh search needs every generation of its stream.
+
+In the same run, rebalancing began 7,800 downloads and 4,600 elections on a follower whose nodes were saturated. It now waits while any node uses half of its CPU.

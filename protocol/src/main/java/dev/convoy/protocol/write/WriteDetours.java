@@ -67,6 +67,9 @@ public final class WriteDetours {
         if (link.requests.remove(this) && isAnswered) {
           link.isWaiting = !link.requests.isEmpty();
           link.waitingSinceNanos = host.getNowNanos();
+          if (relay == null && link.probes != null) {
+            link.probes.isDirectAnswered = true;
+          }
         }
       }
     }

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Transaction;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -47,6 +48,9 @@ public final class ImpairmentDetector {
 
   /** Each step of a handover waits for a throttled node to run, so an election is faster. */
   private static final int THROTTLED_HANDOVER_ROUNDS = 1;
+
+  /** An address is itself at fault if more nodes miss it, and more than a tenth of them. */
+  private static final int MAX_UNRELATED_FAILURES = 2;
 
   private static final int ROUNDS_PER_SEED_PROBE = 5;
   private static final int MAX_SUSPECTED_ADDRESSES = 32;
@@ -103,11 +107,15 @@ public final class ImpairmentDetector {
     recordLoads(transaction, answers, liveSessions);
     answers.forEach((node, survey) -> getHistory(node).recordProbes(survey, disputed));
     Map<String, Set<String>> failedLinks = findFailedLinks(answers.keySet());
+    Set<String> faultyAddresses = findFaultyAddresses(answers);
     for (NodeInfo node : state.nodes().values()) {
       ImpairmentSurvey survey = answers.get(node);
       if (survey != null) {
         updateNode(
-            transaction, node, findSymptom(transaction.getState(), node, failedLinks), survey);
+            transaction,
+            node,
+            findSymptom(transaction.getState(), node, failedLinks, faultyAddresses),
+            survey);
       }
     }
     updateSuspectedAddresses(state, disputed, surveys);
@@ -198,6 +206,30 @@ public final class ImpairmentDetector {
     slowNodes.recordRound(loads, nodeLoads, liveSessions);
   }
 
+  /**
+   * Returns the addresses that many nodes of several zones miss in this round, as they do an
+   * overloaded node. Failures within one zone point to that zone's link instead.
+   */
+  private static Set<String> findFaultyAddresses(Map<NodeInfo, ImpairmentSurvey> answers) {
+    Map<String, List<String>> zonesByAddress = new HashMap<>();
+    answers.forEach(
+        (node, survey) ->
+            survey
+                .getUnreachableAddressesList()
+                .forEach(
+                    address ->
+                        zonesByAddress
+                            .computeIfAbsent(address, _ -> new ArrayList<>())
+                            .add(node.getZone())));
+    zonesByAddress
+        .values()
+        .removeIf(
+            zones ->
+                zones.size() <= Math.max(MAX_UNRELATED_FAILURES, answers.size() / 10)
+                    || Set.copyOf(zones).size() == 1);
+    return zonesByAddress.keySet();
+  }
+
   /** Returns, for the address of each of {@code nodes}, the other ends of its failed links. */
   private Map<String, Set<String>> findFailedLinks(Set<NodeInfo> nodes) {
     Map<String, Set<String>> links = new HashMap<>();
@@ -219,10 +251,14 @@ public final class ImpairmentDetector {
 
   /**
    * Both ends of a failed link give up their primaries, because each coordinates writes for the
-   * other's. The peers of an isolated node keep theirs, or few nodes would be left to take them.
+   * other's. The peers of an isolated or faulty node keep theirs, or few nodes would be left to
+   * take them.
    */
   private Impairment findSymptom(
-      ClusterState state, NodeInfo node, Map<String, Set<String>> failedLinks) {
+      ClusterState state,
+      NodeInfo node,
+      Map<String, Set<String>> failedLinks,
+      Set<String> faultyAddresses) {
     String address = node.getTransportAddress();
     if (isIsolated(address, failedLinks)) {
       return Impairment.ISOLATED;
@@ -230,18 +266,17 @@ public final class ImpairmentDetector {
     if (Integer.bitCount(getHistory(node).slowRoundBits) >= MIN_SLOW_ROUNDS) {
       return Impairment.SLOW_LOG;
     }
-    if (failedLinks.getOrDefault(address, Set.of()).stream()
-        .anyMatch(peer -> !isIsolated(peer, failedLinks))) {
-      return Impairment.FAILED_LINK;
-    }
-    Impairment slowness = slowNodes.findSymptom(node);
-    // A throttled node stops all bulks, whereas the other symptoms only lengthen their tail.
-    boolean isAdmitted =
-        slowness == Impairment.THROTTLED
-            || (slowness != Impairment.NONE
-                && (node.getImpairment() != Impairment.NONE || Impairments.admitsSlowNode(state)));
-    return isAdmitted && Capability.SLOW_NODES.isActive(state.cluster())
-        ? slowness
+    boolean hasFailedLink =
+        failedLinks.getOrDefault(address, Set.of()).stream()
+            .anyMatch(peer -> !isIsolated(peer, failedLinks) && !faultyAddresses.contains(peer));
+    Impairment symptom =
+        hasFailedLink
+            ? Impairment.FAILED_LINK
+            : Capability.SLOW_NODES.isActive(state.cluster())
+                ? slowNodes.findSymptom(node)
+                : Impairment.NONE;
+    return node.getImpairment() != Impairment.NONE || Impairments.admitsNode(state, symptom)
+        ? symptom
         : Impairment.NONE;
   }
 

@@ -38,9 +38,21 @@ public final class Impairments {
         && 2 * countSlowNodes(state) < countLiveDataNodes(state);
   }
 
-  /** The other nodes must be able to take the primaries of the slow ones. */
-  static boolean admitsSlowNode(ClusterState state) {
-    return 3 * (countSlowNodes(state) + 1) <= countLiveDataNodes(state);
+  /**
+   * Returns whether a further node may get {@code impairment}, since the others must take all
+   * primaries. Steal and slow commits only lengthen the bulks' tail, so they leave room for worse.
+   */
+  static boolean admitsNode(ClusterState state, Impairment impairment) {
+    if (impairment == Impairment.NONE) {
+      return true;
+    }
+    long impairedCount =
+        state.nodes().values().stream()
+            .filter(node -> node.getAlive() && node.getImpairment() != Impairment.NONE)
+            .count();
+    return impairment == Impairment.CPU_STEAL || impairment == Impairment.SLOW_COMMITS
+        ? 3 * (impairedCount + 1) <= countLiveDataNodes(state)
+        : 2 * impairedCount <= countLiveDataNodes(state);
   }
 
   private static long countSlowNodes(ClusterState state) {

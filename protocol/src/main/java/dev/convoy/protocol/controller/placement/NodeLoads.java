@@ -16,7 +16,21 @@ public final class NodeLoads {
   private static final int MIN_WRITE_COUNT = 3;
 
   /** From this utilization of its cores, a process is slow because of its own work. */
-  private static final double BUSY_UTILIZATION = 0.6;
+  private static final double BUSY_UTILIZATION = 0.65;
+
+  /** A process with this part of its machine's CPU time also causes the rest, in the kernel. */
+  private static final double MIN_OWN_CPU_FRACTION = 0.4;
+
+  /** The weight of the newest round in an average. */
+  private static final double ROUND_WEIGHT = 0.3;
+
+  /** A bulk waits for 12 primaries, so this part of one's answers decides the bulks' tail. */
+  private static final double MAX_SLOW_WRITE_FRACTION = 0.03;
+
+  private static final int MIN_LONG_TAIL_ROUNDS = 10;
+
+  /** A primary's JIT compiler keeps it busy for about this long. */
+  static final int COMPILATION_ROUNDS = 30;
 
   private static final long BACKLOG_LATENCY_MICROS = 50_000;
   private static final long BACKLOG_QUEUE_DELAY_MICROS = 20_000;
@@ -36,9 +50,29 @@ public final class NodeLoads {
     NodeLoad load = NodeLoad.getDefaultInstance();
     int writeRounds;
     int backlogRounds;
+    int longTailRounds;
+    double utilization;
+    double slowWriteFraction;
 
     History(long sessionId) {
       this.sessionId = sessionId;
+    }
+
+    void addRound(NodeLoad newLoad) {
+      load = newLoad;
+      WriteStatistics writes = load.getWrites();
+      writeRounds = Math.min(COMPILATION_ROUNDS + 1, writeRounds + (hasWrites(load) ? 1 : 0));
+      backlogRounds = showsBacklog(load) ? backlogRounds + 1 : 0;
+      utilization += ROUND_WEIGHT * (computeUtilization(load) - utilization);
+      slowWriteFraction +=
+          ROUND_WEIGHT
+              * ((double) writes.getSlowCount() / (double) Math.max(1, writes.getAnsweredCount())
+                  - slowWriteFraction);
+      boolean hasLongTail =
+          writeRounds > COMPILATION_ROUNDS
+              && utilization >= BUSY_UTILIZATION
+              && slowWriteFraction >= MAX_SLOW_WRITE_FRACTION;
+      longTailRounds = hasLongTail ? longTailRounds + 1 : 0;
     }
   }
 
@@ -51,14 +85,10 @@ public final class NodeLoads {
                 nodes.getOrDefault(entry.getKey(), NodeInfo.getDefaultInstance()).getSessionId()
                     != entry.getValue().sessionId);
     loads.forEach(
-        (node, load) -> {
-          History history =
-              histories.computeIfAbsent(node.getName(), _ -> new History(node.getSessionId()));
-          history.load = load;
-          history.writeRounds =
-              Math.min(WARM_UP_ROUNDS + 1, history.writeRounds + (hasWrites(load) ? 1 : 0));
-          history.backlogRounds = showsBacklog(load) ? history.backlogRounds + 1 : 0;
-        });
+        (node, load) ->
+            histories
+                .computeIfAbsent(node.getName(), _ -> new History(node.getSessionId()))
+                .addRound(load));
     medianSpeed =
         findMedian(
             histories.values().stream()
@@ -74,7 +104,19 @@ public final class NodeLoads {
   /** Returns whether the writes to the primaries of {@code node} have been waiting for its CPU. */
   boolean hasBacklog(String node) {
     History history = histories.get(node);
-    return history != null && isWarm(node) && history.backlogRounds >= MIN_BACKLOG_ROUNDS;
+    return history != null
+        && ((isWarm(node) && history.backlogRounds >= MIN_BACKLOG_ROUNDS)
+            || history.longTailRounds >= MIN_LONG_TAIL_ROUNDS);
+  }
+
+  /** Returns the used part of the CPU time of {@code node} in the last few rounds. */
+  double getUtilization(String node) {
+    History history = histories.get(node);
+    return history == null ? 0 : history.utilization;
+  }
+
+  boolean isBusy(String node) {
+    return getUtilization(node) >= BUSY_UTILIZATION;
   }
 
   /** Returns the items per second that were sent to the primaries of {@code node}. */
@@ -117,9 +159,18 @@ public final class NodeLoads {
   }
 
   static boolean isBusy(NodeLoad load) {
-    return load.getCpuMillis() > 0
-        && (double) load.getCpuMillis()
-            >= BUSY_UTILIZATION * (double) (load.getCoreCount() * load.getIntervalMillis());
+    return computeUtilization(load) >= BUSY_UTILIZATION;
+  }
+
+  /** Returns the used part of the CPU time that the node's cores were given. */
+  private static double computeUtilization(NodeLoad load) {
+    double coreMillis = (double) Math.max(1, load.getCoreCount() * load.getIntervalMillis());
+    double processMillis = (double) load.getCpuMillis();
+    double machineMillis = (double) (load.getRunnableMillis() - load.getStolenMillis());
+    return processMillis < MIN_OWN_CPU_FRACTION * machineMillis
+        ? processMillis / coreMillis
+        : Math.max(processMillis, machineMillis)
+            / Math.max(coreMillis / 2, coreMillis - (double) load.getStolenMillis());
   }
 
   static double getOfferedRate(NodeLoad load) {

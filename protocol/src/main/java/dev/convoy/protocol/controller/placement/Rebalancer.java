@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller.placement;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
@@ -36,6 +37,9 @@ public final class Rebalancer {
 
   private static final double MAX_UNMEASURED_FRACTION = 0.05;
 
+  /** Downloads and elections would take the slack of a node above this CPU utilization. */
+  private static final double MAX_UTILIZATION = 0.5;
+
   private final Interval interval = new Interval(INTERVAL_MILLIS);
 
   /** A replica set can have more shards than its target may recover at once. */
@@ -57,6 +61,11 @@ public final class Rebalancer {
         || !transaction.getRepairQueue().takeRebalanceRequest()) {
       return;
     }
+    if (shouldYield(transaction)) {
+      var _ = new PrimaryBalancer(transaction).balancePrimaries(List.of());
+      transaction.getRepairQueue().requestRebalance();
+      return;
+    }
     if (!isAnyCopyMoving(transaction)) {
       if (plannedMoves.isEmpty()) {
         planMoves(transaction);
@@ -69,6 +78,15 @@ public final class Rebalancer {
     } else {
       sources.clear();
     }
+  }
+
+  /** Only the write primaries are balanced meanwhile. Replica sets still move at rollovers. */
+  private static boolean shouldYield(Transaction transaction) {
+    NodeLoads loads = transaction.getSamples().getNodeLoads();
+    List<NodeInfo> nodes =
+        transaction.getState().nodes().values().stream().filter(NodeInfo::getAlive).toList();
+    return nodes.stream().anyMatch(node -> loads.getUtilization(node.getName()) > MAX_UTILIZATION)
+        && nodes.stream().allMatch(node -> node.getDiskLevel() == NodeInfo.DiskLevel.NORMAL);
   }
 
   private static boolean isAnyCopyMoving(Transaction transaction) {

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller.placement;
 
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -21,6 +22,9 @@ import java.util.function.Predicate;
 public final class ShardReconciler {
   private static final int MAX_SHARDS_PER_TICK = 500;
 
+  /** Thousands of elections at once delay all writes, and these shards take almost none. */
+  static final int MAX_ROLLED_OVER_HANDOVERS_PER_TICK = 25;
+
   private ShardReconciler() {}
 
   public static void reconcilePending(Transaction transaction) {
@@ -32,12 +36,29 @@ public final class ShardReconciler {
         }
       }
     }
+    int handoverCount = 0;
     for (ShardId shardId : queue.takeShards(MAX_SHARDS_PER_TICK)) {
       ShardPlacement shard = transaction.getState().shards().get(shardId);
-      if (shard != null) {
+      if (shard == null) {
+        continue;
+      }
+      if (needsRolledOverHandover(transaction, shard)
+          && ++handoverCount > MAX_ROLLED_OVER_HANDOVERS_PER_TICK) {
+        queue.add(shard.getKey());
+      } else {
         reconcile(transaction, shard.toBuilder());
       }
     }
+  }
+
+  private static boolean needsRolledOverHandover(Transaction transaction, ShardPlacement shard) {
+    Topology topology = transaction.getTopology();
+    IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+    return RunningTime.isRolledOver(index)
+        && topology.isAlive(shard.getPrimary())
+        && !topology.keepsPrimary(shard.getPrimary(), index)
+        && shard.getPreferredPrimary().isEmpty()
+        && shard.getVotersList().stream().anyMatch(topology::isUsable);
   }
 
   /** Stores {@code shard} with its next step applied. */

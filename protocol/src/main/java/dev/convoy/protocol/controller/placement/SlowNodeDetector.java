@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.DoubleStream;
 
 /**
  * Finds the data nodes that are much slower than their peers for a reason other than their load,
@@ -18,6 +17,9 @@ final class SlowNodeDetector {
   private static final double MIN_STALLED_FRACTION = 0.2;
   private static final double MIN_STOLEN_FRACTION = 0.15;
   private static final double MIN_LATENCY_MICROS = 40_000;
+
+  /** Under general overload one queue is always the longest, and a handover only changes which. */
+  private static final double MAX_PEER_LATENCY_MICROS = 25_000;
 
   /** A stall or a latency counts from this multiple of the median node's. */
   private static final double MIN_PEER_RATIO = 4;
@@ -58,10 +60,10 @@ final class SlowNodeDetector {
                 * NodeLoads.findMedian(
                     loads.keySet().stream().mapToDouble(node -> getHistory(node).stolenFraction)));
     List<NodeLoad> primaries = loads.values().stream().filter(NodeLoads::hasWrites).toList();
-    DoubleStream latencies =
-        primaries.stream().mapToDouble(load -> (double) load.getWrites().getLatencyMicros());
-    double maxLatencyMicros =
-        Math.max(MIN_LATENCY_MICROS, MIN_PEER_RATIO * NodeLoads.findMedian(latencies));
+    double medianLatencyMicros =
+        NodeLoads.findMedian(
+            primaries.stream().mapToDouble(load -> (double) load.getWrites().getLatencyMicros()));
+    double maxLatencyMicros = Math.max(MIN_LATENCY_MICROS, MIN_PEER_RATIO * medianLatencyMicros);
     double maxRate =
         MAX_RELATIVE_RATE
             * NodeLoads.findMedian(primaries.stream().mapToDouble(NodeLoads::getOfferedRate));
@@ -76,6 +78,7 @@ final class SlowNodeDetector {
           WriteStatistics writes = load.getWrites();
           boolean isComparable =
               !isBusy
+                  && medianLatencyMicros <= MAX_PEER_LATENCY_MICROS
                   && NodeLoads.hasWrites(load)
                   && nodeLoads.isWarm(node.getName())
                   && NodeLoads.getOfferedRate(load) <= maxRate;

@@ -35,6 +35,7 @@ class BurstDetectorTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private FleetFixture fleet;
   private ToDoubleFunction<String> getMaxRate = _ -> MAX_PRIMARY_RATE;
+  private double longTailRate = Double.MAX_VALUE;
   private ToIntFunction<String> getSpeed = _ -> 1_000;
 
   @ParameterizedTest
@@ -76,6 +77,17 @@ class BurstDetectorTest {
     runSeconds(10);
 
     assertThat(sumOfferedRates().getOrDefault(weakNode, 0.0)).isLessThan(12_000);
+    assertNoRolloverFollows();
+  }
+
+  @Test
+  void busyPrimariesWithALongTailAreRelievedWithoutABacklog() {
+    createSettledFleet(200);
+    longTailRate = 0.95 * findMaxOfferedRate();
+
+    runSeconds(25);
+
+    assertThat(findMaxOfferedRate()).isLessThan(longTailRate);
     assertNoRolloverFollows();
   }
 
@@ -193,10 +205,13 @@ class BurstDetectorTest {
           NodeLoad.newBuilder()
               .setIntervalMillis(1_000)
               .setCoreCount(2)
+              .setCpuMillis(rate > longTailRate ? 1_000 : 600)
+              .setRunnableMillis(rate > longTailRate ? 1_500 : 900)
               .setProcessorSpeed(getSpeed.applyAsInt(node.getName()));
       load.getWritesBuilder()
           .setAnsweredCount(rate > 0 ? 300 : 0)
           .setOfferedItemCount((long) rate)
+          .setSlowCount(rate > longTailRate ? 20 : 1)
           .setQueueDelayMicros(delayMicros)
           .setLatencyMicros(delayMicros + 4_000);
       loads.put(node, load.build());

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ImpairmentDetectorTest {
@@ -130,6 +131,39 @@ class ImpairmentDetectorTest {
     }
     runRounds(30);
     assertThat(listImpairments()).isEmpty();
+  }
+
+  @Test
+  void remoteNodeThatManyNodesMissImpairsNone() {
+    home = createCluster(30);
+    IntStream.range(0, 14).forEach(node -> failedLinks.add(Set.of("home:" + node, EAST_SEED)));
+    runRounds(30);
+    assertThat(listImpairments()).isEmpty();
+  }
+
+  @Test
+  void localNodeThatManyNodesMissIsImpairedAlone() {
+    home = createCluster(30);
+    IntStream.range(0, 10).forEach(node -> failedLinks.add(Set.of("home:" + node, "home:29")));
+    runRounds(30);
+    assertThat(listImpairments()).containsOnlyKeys("home-29");
+  }
+
+  @Test
+  void zoneWithoutALinkToAnotherClusterIsImpaired() {
+    home = createCluster(30);
+    IntStream.range(0, 10).forEach(node -> failedLinks.add(Set.of("home:" + 3 * node, EAST_SEED)));
+    runRounds(10);
+    assertThat(listImpairments()).hasSize(10);
+  }
+
+  @Test
+  void aboutHalfOfTheNodesStayUnimpaired() {
+    home = createCluster(30);
+    IntStream.range(0, 15)
+        .forEach(pair -> failedLinks.add(Set.of("home:" + 2 * pair, "home:" + (2 * pair + 1))));
+    runRounds(10);
+    assertThat(listImpairments()).hasSize(16);
   }
 
   @Test

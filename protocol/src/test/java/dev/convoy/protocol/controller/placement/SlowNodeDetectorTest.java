@@ -54,6 +54,47 @@ class SlowNodeDetectorTest {
   }
 
   @Test
+  void rolledOverPrimariesOfAThrottledNodeAreAskedToMoveAFewAtATime() {
+    IntStream.range(0, 30).forEach(_ -> rollOverStreams());
+    home.update(
+        transaction ->
+            transaction.putNode(
+                Nodes.getNode(home.getState(), slowNode).toBuilder()
+                    .setImpairment(Impairment.THROTTLED)
+                    .build()));
+    long writeShardCount =
+        listWriteShards().stream().filter(shard -> shard.getPrimary().equals(slowNode)).count();
+
+    home.advance(Duration.ZERO);
+    assertThat(home.getState().shards().values())
+        .filteredOn(shard -> !shard.getPreferredPrimary().isEmpty())
+        .hasSize((int) writeShardCount + ShardReconciler.MAX_ROLLED_OVER_HANDOVERS_PER_TICK);
+
+    home.runUntilStable();
+    assertThat(home.getState().shards().values())
+        .map(ShardPlacement::getPrimary)
+        .doesNotContain(slowNode);
+  }
+
+  @Test
+  void rebalancingWaitsWhileANodeIsLoaded() {
+    IntStream.range(0, 10).forEach(_ -> rollOverStreams());
+    BiConsumer<String, NodeLoad.Builder> fault =
+        (node, load) -> load.setRunnableMillis(node.equals(slowNode) ? 1_200 : 700);
+    runRounds(10, fault);
+    IntStream.range(9, 18).forEach(home::register);
+
+    runRounds(30, fault);
+    assertThat(home.getState().shards().values())
+        .flatMap(ShardPlacement::getVotersList)
+        .doesNotContain("home-17");
+    runRounds(60, (_, load) -> load.setRunnableMillis(700));
+    assertThat(home.getState().shards().values())
+        .flatMap(ShardPlacement::getVotersList)
+        .contains("home-17");
+  }
+
+  @Test
   void singlePauseImpairsNoNode() {
     runRounds(1, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 10_000 : 0));
     for (int round = 0; round < 10; round++) {
@@ -147,6 +188,15 @@ class SlowNodeDetectorTest {
                 .getWritesBuilder()
                 .setLatencyMicros(random.nextLong(300_000, 2_000_000)));
     assertThat(listWriteShards()).isEqualTo(shards);
+  }
+
+  @Test
+  void longestQueueOfAnOverloadedClusterMovesNothing() {
+    runRounds(
+        100,
+        (node, load) ->
+            load.getWritesBuilder().setLatencyMicros(node.equals(slowNode) ? 1_500_000 : 100_000));
+    assertThat(listImpairments()).isEmpty();
   }
 
   @Test
