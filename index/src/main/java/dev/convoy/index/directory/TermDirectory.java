@@ -398,7 +398,9 @@ public final class TermDirectory implements Closeable {
   }
 
   private boolean hasGarbage(TermRun run, ShardId shardId) {
-    return !run.listSummaries(shardId).stream().allMatch(coverage::isLive);
+    // Every write index is indexed while it is empty.
+    return run.listSummaries(shardId).stream()
+        .anyMatch(summary -> summary.end() > 0 && !coverage.isLive(summary));
   }
 
   private void mergeRunsFrom(int firstIndex) throws IOException {
