@@ -9,6 +9,7 @@ import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
+import java.lang.ref.WeakReference;
 import java.util.Objects;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -16,12 +17,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's lifecycle health checks, deletion log and clock monitor. */
 public final class LifecycleModule implements Closeable {
-  private record PolicyCheck(long stateVersion, @Nullable String problem) {}
+  /**
+   * A check visits every index, and most new states only record an upload. The references are weak,
+   * so that it retains no earlier catalog.
+   */
+  private record PolicyCheck(
+      WeakReference<?> indices, WeakReference<?> resources, @Nullable String problem) {
+    @SuppressWarnings("ReferenceEquality") // A state shares the maps that it does not change.
+    boolean covers(ClusterState state) {
+      return indices.get() == state.indicesByName() && resources.get() == state.resources();
+    }
+  }
 
   private final MetadataService metadata;
   private final ClockMonitor clocks;
   private final ScheduledExecutorService scheduler;
-  private volatile PolicyCheck policyCheck = new PolicyCheck(0, null);
+  private volatile @Nullable PolicyCheck policyCheck;
 
   public LifecycleModule(
       NodeConfig config,
@@ -66,11 +77,12 @@ public final class LifecycleModule implements Closeable {
   private @Nullable String findPolicyProblem() {
     ClusterState state = metadata.getState();
     PolicyCheck check = policyCheck;
-    if (check.stateVersion != state.version()) {
+    if (check == null || !check.covers(state)) {
       var policies = new LifecyclePolicies(state);
       check =
           new PolicyCheck(
-              state.version(),
+              new WeakReference<>(state.indicesByName()),
+              new WeakReference<>(state.resources()),
               state.indicesByName().values().stream()
                   .map(policies::findProblem)
                   .filter(Objects::nonNull)
