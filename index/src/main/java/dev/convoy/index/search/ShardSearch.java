@@ -1,18 +1,26 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.column.ValueOrder;
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.aggregation.Aggregations;
 import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitBounds;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.match.DocumentSet;
+import dev.convoy.index.search.match.MatchPlan;
+import dev.convoy.index.search.match.ScoreBounds;
 import dev.convoy.index.search.match.SegmentMatches;
 import dev.convoy.index.search.match.SegmentRange;
+import dev.convoy.index.search.match.SegmentRanking;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import java.io.IOException;
@@ -32,6 +40,9 @@ final class ShardSearch {
   /** The oldest hits of a sorted segment are in its last blocks, so few others are opened. */
   private static final int MAX_ORDERED_BLOCK_SPARSITY = 256;
 
+  /** A smaller range is searched in one pass, with neither score bounds nor a value order. */
+  private static final int MIN_SHORTCUT_SIZE = 2_048;
+
   private final SearchRequest request;
   private final SearchPlan plan;
   private final TimeBoundedQuery query;
@@ -42,6 +53,15 @@ final class ShardSearch {
 
   /** Created for the first segment that is not pruned. */
   private @Nullable SnapshotSearcher searcher;
+
+  /** Computed for the first large segment. Null if every match is scored, or none. */
+  private @Nullable ScoreBounds scoreBounds;
+
+  private boolean hasScoreBounds;
+
+  // For the current segment. With a ranking, the plan has no scores.
+  private MatchPlan matchPlan;
+  private @Nullable SegmentRanking ranking;
 
   /** The matches that are aggregated. */
   private final List<DocumentSet> matchSets = new ArrayList<>();
@@ -71,6 +91,7 @@ final class ShardSearch {
       SearchBudget budget) {
     this.request = plan.request();
     this.plan = plan;
+    this.matchPlan = plan.matches();
     this.query = plan.query();
     this.snapshot = snapshot;
     this.layout = layout;
@@ -158,7 +179,8 @@ final class ShardSearch {
   }
 
   private void searchSegment(
-      LeafReaderContext leaf, SegmentTimestamps timestamps, boolean needsHits) throws IOException {
+      LeafReaderContext leaf, SegmentTimestamps timestamps, boolean mayContainHits)
+      throws IOException {
     int maxDoc = leaf.reader().maxDoc();
     int startDoc = 0;
     int endDoc = maxDoc;
@@ -167,6 +189,21 @@ final class ShardSearch {
           canSkipHits() && !needsAllMatches() ? plan.hits().getMaxTimestamp() : Long.MAX_VALUE;
       startDoc = timestamps.countAbove(Math.min(query.max(), pageMax));
       endDoc = timestamps.countAtOrAbove(query.min());
+    }
+    boolean needsHits = mayContainHits;
+    matchPlan =
+        needsHits || request.aggregations().needsScores()
+            ? plan.matches()
+            : plan.matches().withoutScores();
+    ranking = null;
+    if (needsHits
+        && endDoc - startDoc >= MIN_SHORTCUT_SIZE
+        && !ColumnValues.isTail(leaf.reader())) {
+      var range = new SegmentRange(leaf, startDoc, endDoc, budget);
+      needsHits = !tryCollectByScore(range, timestamps) && !tryCollectByValue(range, timestamps);
+      if (!needsHits && !needsAllMatches()) {
+        return;
+      }
     }
     int prefixEnd = endDoc == maxDoc ? endDoc : endDoc - endDoc % MatchCountKey.PREFIX_ALIGNMENT;
     MatchCountKey key =
@@ -183,10 +220,115 @@ final class ShardSearch {
     }
   }
 
+  /**
+   * If hits are sorted by score, arranges that only competitive matches are scored. Returns true if
+   * it has also collected the hits, without counting the matches.
+   */
+  private boolean tryCollectByScore(SegmentRange range, SegmentTimestamps timestamps)
+      throws IOException {
+    if (!hasScoreBounds) {
+      hasScoreBounds = true;
+      boolean ranks =
+          request.hits().sort().getFirst().isDescendingScore()
+              && plan.matches().getConstantScore() == null
+              && !request.aggregations().needsScores();
+      scoreBounds = ranks ? ScoreBounds.create(getSearcher(), query.remainder()) : null;
+    }
+    if (scoreBounds == null) {
+      return false;
+    }
+    matchPlan = plan.matches().withoutScores();
+    var segmentRanking = new SegmentRanking(scoreBounds, range.leaf().reader());
+    ranking = segmentRanking;
+    if (matchPlan.hasPhrase() && needsAllMatches()) {
+      return false;
+    }
+    // Among equal scores the oldest document wins, and a sorted segment ends with those.
+    int end = range.endDoc();
+    for (int size = MIN_SHORTCUT_SIZE; end > range.startDoc(); size = Math.min(8 * size, 1 << 27)) {
+      SegmentRanking.MinScore minimum =
+          openThreshold(range.leaf(), range.startDoc(), end).findMinScore();
+      int start =
+          minimum != null && (minimum.mustExceed() || !timestamps.isSorted())
+              ? range.startDoc()
+              : Math.max(range.startDoc(), (end - size) & -MIN_SHORTCUT_SIZE);
+      searchRange(new SegmentRange(range.leaf(), start, end, budget), timestamps, Goal.HITS);
+      end = start;
+    }
+    return true;
+  }
+
+  private SegmentRanking.Threshold openThreshold(LeafReaderContext leaf, int startDoc, int endDoc) {
+    HitBounds bounds = plan.hits().openBounds(getSearcher(), leaf.reader(), null);
+    long minSeqNo = bounds.findMinSeqNo(startDoc, endDoc);
+    return () -> {
+      Hit threshold = queue.getThreshold();
+      return threshold != null && threshold.sortValues()[0] instanceof Float score
+          ? new SegmentRanking.MinScore(score, !bounds.mayEnterQueue(score, minSeqNo, queue))
+          : null;
+    };
+  }
+
+  /**
+   * Collects the hits from the best values of the first sort key on, if matches are frequent enough
+   * to end that soon. Returns false if the range may hold further hits. Counts no matches.
+   */
+  private boolean tryCollectByValue(SegmentRange range, SegmentTimestamps timestamps)
+      throws IOException {
+    HitBounds bounds = timestamps.isSorted() && canSkipHits() ? null : openBounds(range.leaf());
+    Column column = bounds == null ? null : bounds.findDenseColumn();
+    if (bounds == null || column == null) {
+      return false;
+    }
+    // Reading all candidates is cheaper than reading the values up to the last hit.
+    long candidateCount = plan.matches().estimateCandidateCount(getSearcher(), range);
+    long valueCount =
+        (long) request.hits().getWindowSize()
+            * range.leaf().reader().maxDoc()
+            / (candidateCount + 1);
+    ValueOrder order = candidateCount < 2 * valueCount ? null : column.findValueOrder();
+    if (order == null) {
+      return false;
+    }
+    boolean isByTime = column.name().equals(Mapping.TIMESTAMP_FIELD);
+    var slices =
+        new RankSlices(
+            order,
+            isByTime && query.isBounded()
+                ? order.findRanks(query.min(), query.max())
+                : new ValueOrder.Ranks(0, order.valueCount()),
+            request.hits().sort().getFirst().descending(),
+            2 * valueCount);
+    slices.skipWhile(value -> !bounds.mayFollowPreviousPage(value));
+    while (slices.hasNext() && bounds.mayEnterQueue(slices.getNextValue(), queue)) {
+      ValueOrder.Ranks ranks = slices.takeSlice(candidateCount / 2);
+      if (ranks == null) {
+        return false;
+      }
+      budget.checkDeadline();
+      SegmentMatches matches =
+          plan.matches()
+              .openRanks(getSearcher(), range, !isByTime && checksTime(timestamps), column, ranks);
+      if (matches == null) {
+        break;
+      }
+      HitPlan.SegmentCollector hits =
+          plan.hits()
+              .openSegment(getSearcher(), range.leaf().reader(), matches.getScores(), budget);
+      docs = ArrayUtil.growNoCopy(docs, ColumnValues.BATCH_SIZE);
+      for (int count = 0; count >= 0; count = matches.readBatch(docs, ColumnValues.BATCH_SIZE)) {
+        if (count > 0) {
+          var _ = collectHits(hits, count, false);
+        }
+      }
+    }
+    return true;
+  }
+
   /** Returns null unless a cached count would save reading the segment's matches. */
   private @Nullable MatchCountKey createCountKey(
       LeafReaderContext leaf, SegmentTimestamps timestamps, int endDoc) {
-    Object filter = plan.matches().getFilterKey();
+    Object filter = matchPlan.getFilterKey();
     Object segment = ((ColumnLeafReader) leaf.reader()).getColumns().getCacheKey();
     return filter == null
             || segment == null
@@ -218,7 +360,7 @@ final class ShardSearch {
     } else if (searchRange(range, timestamps, needsHits ? Goal.BOTH : Goal.MATCHES)
         >= MatchCountKey.MIN_CANDIDATE_COUNT) {
       var count = new MatchCountKey.Count(matchCount - countBefore, matchCount <= countLimit);
-      budget.getCache().putValue(snapshot.getShardId(), key, count, plan.matches().getKeyBytes());
+      budget.getCache().putValue(snapshot.getShardId(), key, count, matchPlan.getKeyBytes());
     }
   }
 
@@ -226,20 +368,31 @@ final class ShardSearch {
   private int searchRange(SegmentRange range, SegmentTimestamps timestamps, Goal goal)
       throws IOException {
     budget.checkDeadline();
+    SegmentRanking scorer = goal == Goal.MATCHES ? null : ranking;
+    boolean needsHits =
+        goal != Goal.MATCHES
+            && (scorer == null
+                || scorer.startRange(
+                    range, openThreshold(range.leaf(), range.startDoc(), range.endDoc())));
+    if (goal == Goal.HITS && !needsHits) {
+      return 0;
+    }
     SegmentMatches matches =
-        plan.matches().openSegment(getSearcher(), range, checksTime(timestamps));
+        scorer != null && goal == Goal.HITS
+            ? matchPlan.openCompetitive(getSearcher(), range, checksTime(timestamps), scorer)
+            : matchPlan.openSegment(getSearcher(), range, checksTime(timestamps));
     if (matches == null) {
       return 0;
     }
+    Scores scores = scorer != null ? scorer : matches.getScores();
     HitPlan.SegmentCollector hits =
-        goal == Goal.MATCHES
-            ? null
-            : plan.hits()
-                .openSegment(getSearcher(), range.leaf().reader(), matches.getScores(), budget);
+        needsHits
+            ? plan.hits().openSegment(getSearcher(), range.leaf().reader(), scores, budget)
+            : null;
     DocumentSet.Builder matchSet =
         goal == Goal.HITS || request.aggregations().isEmpty()
             ? null
-            : plan.matches().createSetBuilder(range, matches);
+            : matchPlan.createSetBuilder(range, matches);
     long countBefore = matchCount;
     int collectedCount = 0;
     for (int batchSize = FIRST_BATCH_SIZE;
@@ -256,6 +409,9 @@ final class ShardSearch {
       matchCount += goal == Goal.HITS ? 0 : count;
       if (matchSet != null) {
         matchSet.addDocuments(docs, count);
+      }
+      if (hits != null && scorer != null && count > 0) {
+        count = scorer.retainScored(docs, count);
       }
       if (hits != null && count > 0) {
         collectedCount += count;

@@ -124,6 +124,14 @@ final class DifferentialSearchTest {
   }
 
   @Test
+  void prunedRankingsEqualThoseOfScoringEveryMatch() throws IOException {
+    var generator = new RandomSearches(SEED + 4, DOCUMENT_COUNT);
+    for (int i = 0; i < 3 * SEARCH_COUNT; i++) {
+      assertLayoutsEqualReference(generator.generateRankingSearch());
+    }
+  }
+
+  @Test
   void aggregationsEqualThoseOfBucketObjects() throws IOException {
     var generator = new RandomSearches(SEED + 2, DOCUMENT_COUNT);
     for (int i = 0; i < SEARCH_COUNT; i++) {

@@ -21,7 +21,7 @@ final class RandomSearches {
       'tags':{'type':'keyword'},'rare':{'type':'keyword'},'address':{'type':'ip'},'note':{'type':'text'},
       'status':{'type':'integer'},'wide':{'type':'long'},'sizes':{'type':'long'},'price':{'type':'double'},
       'noise':{'type':'double'},'ratio':{'type':'float'},'flag':{'type':'boolean'},'due':{'type':'date'},
-      'location':{'type':'geo_point'}}}
+      'location':{'type':'geo_point'},'story':{'type':'text'}}}
       """;
 
   /** Two days before the clocks go back in Europe, so some histograms cross the transition. */
@@ -77,6 +77,11 @@ final class RandomSearches {
     random
         .ints(random.nextInt(3), -50, 1_000)
         .forEach(size -> document.withArrayProperty("sizes").add(size));
+    for (int part = random.nextInt(3); part > 0; part--) {
+      // A few frequencies exceed what an impact holds.
+      int maxLength = random.nextInt(2_000) == 0 ? 1_500 : 1 + drawSkewed(25);
+      document.withArrayProperty("story").add(generateWords(maxLength));
+    }
     return InMemoryShard.createItem(WriteItem.Type.INDEX, id, document.toString());
   }
 
@@ -87,6 +92,57 @@ final class RandomSearches {
             choose("0", "1", "10", "70"),
             generateSort(),
             choose("true", "true", "false", "100", "10000"));
+  }
+
+  /** Sorts by score, or pages by a number that every document has. */
+  String generateRankingSearch() {
+    String order =
+        switch (random.nextInt(8)) {
+          case 0 -> "'sort':['_score',{'price':'desc'}],";
+          case 1 -> "'sort':'_score','search_after':[%d.5],".formatted(random.nextInt(4));
+          case 2 -> "'collapse':{'field':'kind'},";
+          case 3 ->
+              "'sort':{'%s':'%s'},'search_after':[%d],"
+                  .formatted(choose("price", "status"), choose("asc", "desc"), drawSkewed(3_000));
+          case 4 ->
+              "'sort':{'@timestamp':'%s'},'search_after':[%d],"
+                  .formatted(choose("asc", "desc"), START_MILLIS + random.nextLong(SPAN_MILLIS));
+          default -> "";
+        };
+    return "{'query':%s,'size':%s,%s'track_total_hits':%s%s}"
+        .formatted(
+            generateScoredQuery(2),
+            choose("1", "3", "10", "200"),
+            order,
+            choose("true", "false", "100", "10000"),
+            random.nextInt(10) == 0 ? ",'aggs':{'a':{'max':{'field':'price'}}}" : "");
+  }
+
+  private String generateScoredQuery(int depth) {
+    String field = choose("note", "story", "story");
+    return switch (random.nextInt(depth == 0 ? 5 : 8)) {
+      case 0, 1 ->
+          "{'match':{'%s':{'query':'%s','operator':'%s','boost':%s}}}"
+              .formatted(
+                  field, generateWords(4), choose("or", "or", "and"), choose("1", "1", "0.3", "0"));
+      case 2 -> "{'match_phrase':{'%s':'%s'}}".formatted(field, generateWords(4));
+      case 3 ->
+          "{'multi_match':{'query':'%s','fields':['note^2','story'],'tie_breaker':%s}}"
+              .formatted(generateWords(3), choose("0", "0.4", "1"));
+      case 4 -> generateLeaf();
+      default ->
+          "{'bool':{'must':[%s],'should':[%s],'%s':[%s]}}"
+              .formatted(
+                  random.nextBoolean() ? join(2, () -> generateScoredQuery(depth - 1)) : "",
+                  join(2, () -> generateScoredQuery(depth - 1)),
+                  choose("filter", "must_not"),
+                  random.nextBoolean() ? generateLeaf() : "");
+    };
+  }
+
+  private String generateWords(int maxCount) {
+    return join(maxCount, () -> "w" + drawSkewed(random.nextInt(4) == 0 ? 3_000 : 12))
+        .replace(',', ' ');
   }
 
   String generateAggregationSearch() {

@@ -19,6 +19,10 @@ public final class BlockImpacts {
   /** Holds for any documents. */
   public static final int UNBOUNDED = SATURATED_FREQUENCY << 20;
 
+  /** That of a keyword, which Lucene scores with a frequency and a norm of 1. */
+  public static final int OF_KEYWORD = 1 << 20 | 1 << 12;
+
+  private static final int BATCH_SIZE = 1024;
   private static final int RATIO_UNITS = 16;
   private static final int MAX_RATIO = 4095;
   private static final int MAX_NORM = 255;
@@ -41,9 +45,29 @@ public final class BlockImpacts {
 
   /** Returns the smallest norm that a document with {@code frequency} occurrences can have. */
   public static int computeMinNorm(int impact, int frequency) {
-    int minLength = Math.ceilDiv(frequency * (impact & MAX_RATIO), RATIO_UNITS);
+    int minLength =
+        Math.ceilDiv(Math.min(frequency, SATURATED_FREQUENCY) * (impact & MAX_RATIO), RATIO_UNITS);
     return Math.max(
         (impact >>> 12) & MAX_NORM, Byte.toUnsignedInt(SmallFloat.intToByte4(minLength)));
+  }
+
+  /** Returns an impact that holds for all postings from {@code from} up to {@code to}. */
+  public static int mergeImpacts(LongArray impacts, int from, int to) {
+    int end = ((to - 1) >>> BLOCK_SHIFT) + 1;
+    int[] batch = new int[Math.min(BATCH_SIZE, end - (from >>> BLOCK_SHIFT))];
+    int frequencyBits = 0;
+    int normBits = MAX_NORM << 12;
+    int ratio = MAX_RATIO;
+    for (int block = from >>> BLOCK_SHIFT; block < end; block += batch.length) {
+      int count = Math.min(batch.length, end - block);
+      impacts.copyRange(block, count, batch);
+      for (int index = 0; index < count; index++) {
+        frequencyBits = Math.max(frequencyBits, batch[index] & UNBOUNDED);
+        normBits = Math.min(normBits, batch[index] & MAX_NORM << 12);
+        ratio = Math.min(ratio, batch[index] & MAX_RATIO);
+      }
+    }
+    return frequencyBits | normBits | ratio;
   }
 
   /** Adds the sorted postings of the next term, each with its document in the high half. */

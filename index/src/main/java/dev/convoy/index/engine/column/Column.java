@@ -1,6 +1,7 @@
 package dev.convoy.index.engine.column;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.apache.lucene.index.PointValues;
@@ -45,19 +46,21 @@ public record Column(
   }
 
   /** Returns the documents of the values in {@code leaves} of the value index. */
-  public DocIdSetIterator collectLeafDocuments(IntArrayList leaves, int maxDoc) throws IOException {
-    LongArray order = Objects.requireNonNull(valueIndex).getOrder();
+  public DocIdSetIterator collectLeafDocuments(ValueIndex.Leaves leaves, int maxDoc)
+      throws IOException {
     LongArray list = documents.list();
     var builder = new DocIdSetBuilder(maxDoc);
-    DocIdSetBuilder.BulkAdder adder = builder.grow(leaves.size() * ValueIndex.LEAF_SIZE);
-    int[] valueIndexes = new int[ValueIndex.LEAF_SIZE];
-    for (int i = 0; i < leaves.size(); i++) {
-      int from = leaves.get(i) * ValueIndex.LEAF_SIZE;
-      int count = Math.min(ValueIndex.LEAF_SIZE, documents.valueCount() - from);
-      order.copyRange(from, count, valueIndexes);
-      for (int j = 0; j < count; j++) {
-        adder.add(list == null ? valueIndexes[j] : (int) list.get(valueIndexes[j]));
-      }
+    DocIdSetBuilder.BulkAdder adder = builder.grow(leaves.getCount() * ValueIndex.LEAF_SIZE);
+    for (IntArrayList part : List.of(leaves.whole(), leaves.partial())) {
+      Objects.requireNonNull(valueIndex)
+          .visitLeaves(
+              part,
+              documents.valueCount(),
+              (indexes, count) -> {
+                for (int index = 0; index < count; index++) {
+                  adder.add(list == null ? indexes[index] : (int) list.get(indexes[index]));
+                }
+              });
     }
     return builder.build().iterator();
   }

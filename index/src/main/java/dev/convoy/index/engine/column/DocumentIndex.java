@@ -20,6 +20,17 @@ public record DocumentIndex(
     return new ValueCursor(list, bitmap, 0, valueCount, documentCount);
   }
 
+  /** Returns the number of values in the documents before {@code document}. */
+  public int countValuesBefore(int document) {
+    if (list != null) {
+      return document == 0 ? 0 : list.findLowerBound(0, valueCount, document);
+    }
+    if (bitmap != null) {
+      return document >>> 6 < bitmap.wordCount() ? bitmap.getRank(document) : valueCount;
+    }
+    return Math.min(document, valueCount);
+  }
+
   /** Copies the document of each value to {@code target}. */
   public void copyTo(long[] target) {
     if (list != null) {

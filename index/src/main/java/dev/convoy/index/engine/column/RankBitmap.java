@@ -2,6 +2,7 @@ package dev.convoy.index.engine.column;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -11,6 +12,9 @@ import java.util.function.IntToLongFunction;
  */
 public record RankBitmap(IntToLongFunction longReader, int offset, int wordCount) {
   private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** A search of the ranks is faster than counting more bits. */
+  private static final int MAX_SEQUENTIAL_RANK_STEP = 1_024;
 
   /**
    * Encodes a bitmap of {@code length} bits with the first {@code count} ascending {@code bits}
@@ -78,6 +82,26 @@ public record RankBitmap(IntToLongFunction longReader, int offset, int wordCount
     }
     long bit = Long.expand(1L << (rank - getRank(word << 6)), getWord(word));
     return (word << 6) + Long.numberOfTrailingZeros(bit);
+  }
+
+  /** Replaces each of the first {@code count} ascending {@code ranks} by its set bit. */
+  public void selectBits(int[] ranks, int count) {
+    int word = 0;
+    int wordRank = 0;
+    long bits = getWord(0);
+    for (int index = 0; index < count; index++) {
+      if (ranks[index] - wordRank > MAX_SEQUENTIAL_RANK_STEP) {
+        word = selectBit(ranks[index]) >>> 6;
+        wordRank = getRank(word << 6);
+        bits = getWord(word);
+      }
+      while (ranks[index] - wordRank >= Long.bitCount(bits)) {
+        wordRank += Long.bitCount(bits);
+        bits = getWord(Objects.checkIndex(++word, wordCount));
+      }
+      long bit = Long.expand(1L << (ranks[index] - wordRank), bits);
+      ranks[index] = (word << 6) + Long.numberOfTrailingZeros(bit);
+    }
   }
 
   /** Returns the first set bit at or after {@code bit}, or -1. */

@@ -64,11 +64,10 @@ public record ValueOrder(
     }
   }
 
-  /** Returns the value of a rank at most {@link #LEAF_SIZE} below {@code rank}. */
-  public long estimateValue(int rank) {
+  public long getValue(int rank) {
     return rank >= unlisted.from && rank < unlisted.to
         ? unlisted.values.get(countBelow(unlisted.ends, unlisted.distinctCount, rank + 1L))
-        : boundaries.get(toPosition(rank) / LEAF_SIZE);
+        : values.get((int) indexes.get(toPosition(rank)));
   }
 
   private int toPosition(int rank) {

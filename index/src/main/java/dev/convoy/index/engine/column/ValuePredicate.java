@@ -35,6 +35,21 @@ public interface ValuePredicate {
     public boolean mayMatchBetween(long minimum, long maximum) {
       return minimum <= max && maximum >= min;
     }
+
+    @Override
+    public boolean matchesAllBetween(long minimum, long maximum) {
+      return min <= minimum && maximum <= max;
+    }
+
+    /** Returns one bit for each of the 64 values from index {@code from} on. */
+    public long testWord(long[] values, int from) {
+      long span = max - min;
+      long failures = 0;
+      for (int i = Long.SIZE - 1; i >= 0; i--) {
+        failures = failures << 1 | Long.compareUnsigned(span, values[from + i] - min) >>> 31;
+      }
+      return ~failures;
+    }
   }
 
   /** Any of the {@code ascending} values, which fill their array. */

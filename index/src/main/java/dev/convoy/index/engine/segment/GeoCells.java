@@ -8,7 +8,6 @@ import dev.convoy.model.ByteReader;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Supplier;
-import org.apache.lucene.internal.hppc.IntArrayList;
 
 /**
  * The spatial index of a sealed segment: the points in Z-order, cut into cells with bounding boxes.
@@ -56,20 +55,21 @@ record GeoCells(int valueCount, LongArray order, LongArray minimums, LongArray m
   }
 
   @Override
-  public void findLeaves(ValuePredicate predicate, int maxLeafCount, IntArrayList leaves) {
-    for (int cell = 0; cell * CELL_SIZE < valueCount && leaves.size() <= maxLeafCount; cell++) {
-      if (predicate.mayMatchBetween(minimums.get(cell), maximums.get(cell))) {
-        int end = Math.min(valueCount, (cell + 1) * CELL_SIZE);
-        for (int index = cell * CELL_SIZE; index < end; index += LEAF_SIZE) {
-          leaves.add(index / LEAF_SIZE);
-        }
+  public Leaves findLeaves(ValuePredicate predicate, int maxLeafCount) {
+    var leaves = new Leaves();
+    LongArray minimumScanner = minimums.openScanner();
+    LongArray maximumScanner = maximums.openScanner();
+    int cellCount = Math.ceilDiv(valueCount, CELL_SIZE);
+    for (int cell = 0; cell < cellCount && leaves.getCount() <= maxLeafCount; cell++) {
+      long minimum = minimumScanner.get(cell);
+      long maximum = maximumScanner.get(cell);
+      if (predicate.mayMatchBetween(minimum, maximum)) {
+        leaves.addLeaves(
+            cell * (CELL_SIZE / LEAF_SIZE),
+            Math.ceilDiv(Math.min(valueCount, (cell + 1) * CELL_SIZE), LEAF_SIZE),
+            predicate.matchesAllBetween(minimum, maximum));
       }
     }
-  }
-
-  @Override
-  public boolean matchesWholeLeaf(int leaf, ValuePredicate predicate) {
-    int cell = leaf / (CELL_SIZE / LEAF_SIZE);
-    return predicate.matchesAllBetween(minimums.get(cell), maximums.get(cell));
+    return leaves;
   }
 }

@@ -12,7 +12,6 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import org.apache.lucene.index.PointValues;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +64,10 @@ final class GeoPoints extends PointValues implements ValueIndex {
   }
 
   @Override
-  public void findLeaves(ValuePredicate predicate, int maxLeafCount, IntArrayList leaves) {
+  public Leaves findLeaves(ValuePredicate predicate, int maxLeafCount) {
+    var leaves = new Leaves();
     findLeaves(createRoot(), predicate, maxLeafCount, leaves);
+    return leaves;
   }
 
   @Override
@@ -113,14 +114,15 @@ final class GeoPoints extends PointValues implements ValueIndex {
     return new Node(null, 0, 0, Math.ceilDiv(documents.valueCount(), LEAF_SIZE));
   }
 
-  private void findLeaves(
-      Node node, ValuePredicate predicate, int maxLeafCount, IntArrayList leaves) {
-    if (leaves.size() > maxLeafCount
-        || !predicate.mayMatchBetween(readMinimum(node), readMaximum(node))) {
+  private void findLeaves(Node node, ValuePredicate predicate, int maxLeafCount, Leaves leaves) {
+    long minimum = readMinimum(node);
+    long maximum = readMaximum(node);
+    if (leaves.getCount() > maxLeafCount || !predicate.mayMatchBetween(minimum, maximum)) {
       return;
     }
-    if (node.isLeaf()) {
-      leaves.add(node.fromLeaf);
+    boolean isWhole = predicate.matchesAllBetween(minimum, maximum);
+    if (isWhole || node.isLeaf()) {
+      leaves.addLeaves(node.fromLeaf, node.toLeaf, isWhole);
     } else {
       findLeaves(node.getLeftChild(), predicate, maxLeafCount, leaves);
       findLeaves(node.getRightChild(), predicate, maxLeafCount, leaves);

@@ -1,6 +1,8 @@
 package dev.convoy.index.search.hit;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.query.SnapshotSearcher;
@@ -69,6 +71,42 @@ public final class HitBounds {
     }
     blocks.sort((left, right) -> plan.compareBound(left.bestHit, right.bestHit));
     return blocks;
+  }
+
+  /** Returns the column of the first sort key, if each document has exactly one value in it. */
+  public @Nullable Column findDenseColumn() {
+    return firstSource.findDenseColumn(reader);
+  }
+
+  /** Returns false if no document with this or a later value of that column can enter the queue. */
+  public boolean mayEnterQueue(long storedValue, HitQueue queue) {
+    return plan.mayEnterQueue(
+        createHit(firstSource.decodeValue(storedValue), seqNos.minimum()), queue);
+  }
+
+  /** Returns false if earlier pages have every document with this or an earlier value. */
+  public boolean mayFollowPreviousPage(long storedValue) {
+    return plan.mayFollowPreviousPage(
+        createHit(firstSource.decodeValue(storedValue), seqNos.maximum()));
+  }
+
+  /** Returns whether a document from {@code minSeqNo} on can enter the queue with {@code score}. */
+  public boolean mayEnterQueue(float score, long minSeqNo, HitQueue queue) {
+    return plan.mayEnterQueue(createHit(score, minSeqNo), queue);
+  }
+
+  /** Returns a lower bound of the sequence numbers from {@code startDoc} up to {@code endDoc}. */
+  public long findMinSeqNo(int startDoc, int endDoc) {
+    if (endDoc - startDoc == reader.maxDoc()) {
+      return seqNos.minimum();
+    }
+    LongArray minimums = seqNos.blockMinimums().openScanner();
+    long minimum = Long.MAX_VALUE;
+    int shift = seqNos.blockShift();
+    for (int block = startDoc >>> shift; block <= (endDoc - 1) >>> shift; block++) {
+      minimum = Math.min(minimum, minimums.get(block));
+    }
+    return minimum;
   }
 
   private SortSource.@Nullable Span findSpan(int block) throws IOException {

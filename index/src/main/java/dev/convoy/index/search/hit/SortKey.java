@@ -73,7 +73,7 @@ public record SortKey(
     return mode == Mode.SUM || mode == Mode.AVG;
   }
 
-  boolean isDescendingScore() {
+  public boolean isDescendingScore() {
     return descending && field.equals(SCORE);
   }
 

@@ -19,6 +19,9 @@ public final class DocumentSet implements Scores {
   /** A list with one in this many documents of the range is as large as a bit set. */
   private static final int MAX_LIST_DENSITY = Integer.SIZE;
 
+  /** Sorting one in this many documents of the range takes as long as scanning a bit set. */
+  private static final int MAX_SORTED_DENSITY = 2_048;
+
   private final LeafReaderContext leaf;
   private final int startDoc;
   private final int endDoc;
@@ -248,6 +251,13 @@ public final class DocumentSet implements Scores {
         scores[count + i] = varyingScores.getScore(batch[i]);
       }
       count += batchCount;
+    }
+
+    /** Announces documents in any order. Setting their bits is faster than sorting many. */
+    void expectUnordered(long expectedCount) {
+      if (expectedCount > range.getSize() / MAX_SORTED_DENSITY) {
+        var _ = reserveRoom(maxListCount + 1);
+      }
     }
 
     public DocumentSet build() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +130,15 @@ sealed interface Filter {
     }
   }
 
-  /** A query that only Lucene evaluates, such as a phrase. */
+  /** A phrase without slop. */
+  record Phrase(PhraseQuery query) implements Filter {
+    @Override
+    public @Nullable SegmentClause open(SnapshotSearcher searcher, SegmentRange range) {
+      return PhraseClause.open(query, range, new LuceneClause(searcher, query, range));
+    }
+  }
+
+  /** A query that only Lucene evaluates, such as a phrase with slop. */
   record General(Query query) implements Filter {
     @Override
     public SegmentClause open(SnapshotSearcher searcher, SegmentRange range) {

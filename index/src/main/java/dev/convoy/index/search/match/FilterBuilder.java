@@ -17,12 +17,16 @@ import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 
 /** Converts a compiled query to a {@link Filter} without redundant nodes. */
 final class FilterBuilder {
+  /** Bounds the buffers of a {@link PhraseClause}. */
+  private static final int MAX_PHRASE_LENGTH = 32;
+
   private int leafCount;
 
   private FilterBuilder() {}
@@ -58,6 +62,11 @@ final class FilterBuilder {
       case TermQuery term ->
           new Filter.AnyTerm(term.getTerm().field(), List.of(term.getTerm().bytes()));
       case ValueQuery values -> new Filter.AnyValue(values.getField(), values.getPredicate());
+      case PhraseQuery phrase
+          when phrase.getSlop() == 0
+              && phrase.getTerms().length > 0
+              && phrase.getTerms().length <= MAX_PHRASE_LENGTH ->
+          new Filter.Phrase(phrase);
       case ExistsQuery exists -> new Filter.Exists(exists.getField());
       case MultiTermQuery terms
           when terms.getRewriteMethod().equals(MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE) ->

@@ -1,5 +1,7 @@
 package dev.convoy.index.search.match;
 
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ValueOrder;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.SearchBudget;
@@ -9,6 +11,7 @@ import dev.convoy.index.search.query.TimeBoundedQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -35,6 +38,7 @@ public final class MatchPlan {
 
   private final long keyBytes;
   private final boolean testsColumnValues;
+  private volatile @Nullable MatchPlan unscored;
 
   public MatchPlan(TimeBoundedQuery query, boolean needsScores) {
     this.query = query;
@@ -86,7 +90,54 @@ public final class MatchPlan {
    */
   public @Nullable SegmentMatches openSegment(
       SnapshotSearcher searcher, SegmentRange range, boolean checksTime) throws IOException {
-    return openSegment(searcher, range, checksTime, null);
+    return openSegment(searcher, range, checksTime, null, false);
+  }
+
+  /** Returns a plan with the same matches, but without scores. */
+  public MatchPlan withoutScores() {
+    MatchPlan plan = needsScores ? unscored : this;
+    if (plan == null) {
+      plan = new MatchPlan(query, false);
+      unscored = plan;
+    }
+    return plan;
+  }
+
+  /** Returns whether finding a match costs more than bounding its score. */
+  public boolean hasPhrase() {
+    return hasPhrase(filter);
+  }
+
+  /** Like {@link #openSegment}, but may omit the matches that {@code ranking} would not keep. */
+  public @Nullable SegmentMatches openCompetitive(
+      SnapshotSearcher searcher, SegmentRange range, boolean checksTime, SegmentRanking ranking)
+      throws IOException {
+    return openSegment(searcher, range, checksTime, ranking.openClause(), false);
+  }
+
+  /** Like {@link #openSegment}, for the documents with a value of the listed {@code ranks}. */
+  public @Nullable SegmentMatches openRanks(
+      SnapshotSearcher searcher,
+      SegmentRange range,
+      boolean checksTime,
+      Column column,
+      ValueOrder.Ranks ranks)
+      throws IOException {
+    ValueOrder order = Objects.requireNonNull(column.findValueOrder());
+    DocumentSet candidates = ValueClause.collectRanks(column, order, List.of(ranks), range);
+    return openSegment(searcher, range, checksTime, candidates.toClause(), false);
+  }
+
+  /** Returns about how many candidates a search of {@code range} reads, time bounds aside. */
+  public long estimateCandidateCount(SnapshotSearcher searcher, SegmentRange range)
+      throws IOException {
+    SegmentClause clause = filter.open(searcher, range);
+    return clause == null ? 0 : Math.min(range.getSize(), clause.estimateCost(Long.MAX_VALUE));
+  }
+
+  private static boolean hasPhrase(Filter node) {
+    return node instanceof Filter.Phrase
+        || node.listChildren().stream().anyMatch(MatchPlan::hasPhrase);
   }
 
   /** Returns a builder that keeps the scores of {@code matches}. */
@@ -102,7 +153,14 @@ public final class MatchPlan {
     var range =
         new SegmentRange(
             candidates.getLeaf(), candidates.getStartDoc(), candidates.getEndDoc(), budget);
-    return collectMatches(openSegment(searcher, range, query.isBounded(), candidates), range);
+    return collectMatches(
+        openSegment(
+            searcher,
+            range,
+            query.isBounded(),
+            candidates.isRange() ? null : candidates.toClause(),
+            true),
+        range);
   }
 
   /** Returns the live matches of a whole segment, or null if there are certainly none. */
@@ -122,16 +180,17 @@ public final class MatchPlan {
     return builder.build();
   }
 
-  /** {@code candidates} must be live. */
+  /** {@code areLive} tells that the range, or else {@code candidates}, has no deleted document. */
   private @Nullable SegmentMatches openSegment(
       SnapshotSearcher searcher,
       SegmentRange range,
       boolean checksTime,
-      @Nullable DocumentSet candidates)
+      @Nullable SegmentClause candidates,
+      boolean areLive)
       throws IOException {
     List<SegmentClause> clauses = new ArrayList<>(filter.children().size() + 1);
-    if (candidates != null && !candidates.isRange()) {
-      clauses.add(candidates.toClause());
+    if (candidates != null) {
+      clauses.add(candidates);
     }
     // Lucene would advance every clause to each document that a column test then rejects.
     boolean scorerLeads = needsScores && !testsColumnValues;
@@ -148,8 +207,7 @@ public final class MatchPlan {
       clauses.add(time);
     }
     var conjunction = new ConjunctionClause(clauses, range);
-    LiveFilter liveDocs =
-        candidates == null ? LiveFilter.open(searcher.getSnapshot(), range) : null;
+    LiveFilter liveDocs = areLive ? null : LiveFilter.open(searcher.getSnapshot(), range);
     List<DocumentFilter> filters = new ArrayList<>();
     if (!needsScores) {
       float score = constantScore == null ? Float.NaN : constantScore;
@@ -175,7 +233,7 @@ public final class MatchPlan {
   private static long estimateKeyBytes(Filter node) {
     long byteCount =
         switch (node) {
-          case Filter.General _, Filter.ManyTerms _ -> MAX_KEY_BYTES;
+          case Filter.General _, Filter.Phrase _, Filter.ManyTerms _ -> MAX_KEY_BYTES;
           case Filter.AnyValue(_, ValuePredicate.AnyOf set) ->
               NODE_KEY_BYTES + (long) Long.BYTES * set.ascending().length;
           case Filter.AnyTerm(String field, List<BytesRef> terms) -> {

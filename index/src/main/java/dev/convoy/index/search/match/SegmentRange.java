@@ -1,5 +1,6 @@
 package dev.convoy.index.search.match;
 
+import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
@@ -24,7 +25,11 @@ public record SegmentRange(
 
   /** Tests each value of {@code field} in a window. */
   DocumentBits openValueBits(String field, ValuePredicate predicate) {
-    return new ColumnScan(new ColumnValues(leaf.reader(), field, budget), predicate);
+    Column column = ColumnValues.findColumn(leaf.reader(), field);
+    return new ColumnScan(
+        new ColumnValues(leaf.reader(), field, budget),
+        column == null ? null : column.bounds(),
+        predicate);
   }
 
   /** Returns every document of the range. */

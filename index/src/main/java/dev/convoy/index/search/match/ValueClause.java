@@ -1,29 +1,40 @@
 package dev.convoy.index.search.match;
 
 import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.ValueBounds;
-import dev.convoy.index.engine.column.ValueIndex;
+import dev.convoy.index.engine.column.ValueOrder;
+import dev.convoy.index.engine.column.ValueOrder.Ranks;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.search.common.ColumnValues;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.internal.hppc.IntArrayList;
-import org.apache.lucene.search.ConstantScoreScorer;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.ScoreMode;
 import org.jspecify.annotations.Nullable;
 
-/** A test of column values. It produces candidates only if the column has a {@link ValueIndex}. */
+/**
+ * A test of column values. With a {@link ValueOrder}, it counts by rank, and lists the matching or
+ * the other values if that is cheaper than a scan. Costs are in scanned values.
+ */
 final class ValueClause implements SegmentClause {
-  /** An index yields all its candidates at once and unordered, whereas a scan can stop early. */
-  private static final int COST_PER_LEAF = 4 * ValueIndex.LEAF_SIZE;
+  /** Finding the ranks of one range of values. */
+  private static final int SEARCH_COST = 1_024;
+
+  /** Reading one element of the order, and setting its bit. */
+  private static final int LISTING_COST = 2;
+
+  /** Testing one candidate, which is the unit of {@link #estimateCost}. */
+  private static final int FILTER_COST = 5;
 
   private final Column column;
   private final ValuePredicate predicate;
   private final SegmentRange range;
-  private final IntArrayList leaves = new IntArrayList();
+
+  // Set by findRanks. The ranks ascend.
+  private @Nullable ValueOrder order;
+  private List<Ranks> matchingRanks = List.of();
+  private int matchingCount;
 
   private ValueClause(Column column, ValuePredicate predicate, SegmentRange range) {
     this.column = column;
@@ -37,34 +48,56 @@ final class ValueClause implements SegmentClause {
     if (column == null) {
       return null;
     }
+    if (column.valueIndex() != null) {
+      return new GeoClause(column, column.valueIndex(), predicate, range);
+    }
     ValueBounds bounds = column.bounds();
-
     return bounds == null || predicate.mayMatchBetween(bounds.minimum(), bounds.maximum())
         ? new ValueClause(column, predicate, range)
         : null;
   }
 
+  /** Returns the documents of {@code range} with a value of listed {@code ranks}. */
+  static DocumentSet collectRanks(
+      Column column, ValueOrder order, List<Ranks> ranks, SegmentRange range) throws IOException {
+    var collector = new ValueIndexCollector(column.documents(), range, countRanks(ranks));
+    for (Ranks part : ranks) {
+      order.visitIndexes(part, collector);
+    }
+    return collector.buildDocuments();
+  }
+
   @Override
   public long estimateCost(long maxCost) {
-    if (column.valueIndex() == null) {
+    if (!findRanks(Math.min(maxCost, range.getSize()) * FILTER_COST)) {
       return maxCost;
     }
-    leaves.clear();
-    column.valueIndex().findLeaves(predicate, (int) (maxCost / COST_PER_LEAF), leaves);
-    return (long) leaves.size() * COST_PER_LEAF;
+    long cost = Math.min(estimateListingCost(matchingRanks), range.getSize() + FILTER_COST);
+    return Math.min(range.getSize(), Math.max(estimateMatchCount(), cost / FILTER_COST));
   }
 
   @Override
   public DocumentSource openSource(List<DocumentFilter> filters) throws IOException {
-    DocumentFilter filter = range.openValueFilter(column.name(), predicate);
-    filters.add(column.values().isDerived() ? skipWholeLeaves(filter) : filter);
-    return new ScorerCursor(
-        new ConstantScoreScorer(
-            0,
-            ScoreMode.COMPLETE_NO_SCORES,
-            column.collectLeafDocuments(leaves, range.leaf().reader().maxDoc())),
-        range,
-        false);
+    boolean isCounted =
+        column.documents().isSingleValued() && range.getSize() == range.leaf().reader().maxDoc();
+    if (matchingCount <= ColumnValues.BATCH_SIZE && prefersListing(matchingRanks)) {
+      return listMatches(matchingRanks).openSource(filters);
+    }
+    // A count alone never opens the bits.
+    DocumentBits lazyBits =
+        new DocumentBits() {
+          private @Nullable DocumentBits bits;
+
+          @Override
+          public void setBits(int from, int to, long[] words) throws IOException {
+            if (bits == null) {
+              bits = openBits();
+            }
+            bits.setBits(from, to, words);
+          }
+        };
+    return new WindowSource(
+        lazyBits, range, isCounted ? matchingCount : WindowSource.UNKNOWN_COUNT);
   }
 
   @Override
@@ -74,35 +107,98 @@ final class ValueClause implements SegmentClause {
 
   @Override
   public DocumentBits openBits() throws IOException {
-    if (estimateCost(range.getSize()) >= range.getSize()) {
-      return range.openValueBits(column.name(), predicate);
-    }
-    List<DocumentFilter> filters = new ArrayList<>();
-    return new SourceBits(openSource(filters), filters);
-  }
-
-  /** Applies {@code filter} only to the candidates from leaves that match in part. */
-  private DocumentFilter skipWholeLeaves(DocumentFilter filter) throws IOException {
-    var partialLeaves = new IntArrayList();
-    for (int i = 0; i < leaves.size(); i++) {
-      if (!Objects.requireNonNull(column.valueIndex()).matchesWholeLeaf(leaves.get(i), predicate)) {
-        partialLeaves.add(leaves.get(i));
+    if (findRanks(range.getSize())) {
+      DocumentIndex documents = column.documents();
+      boolean isComplementSmaller =
+          matchingCount > documents.valueCount() / 2
+              && documents.isSingleValued()
+              && documents.valueCount() == range.leaf().reader().maxDoc();
+      List<Ranks> ranks = isComplementSmaller ? listOtherRanks() : matchingRanks;
+      if (prefersListing(ranks)) {
+        SegmentClause listed = listMatches(ranks);
+        return (isComplementSmaller ? new NegationClause(listed, range) : listed).openBits();
       }
     }
-    DocIdSetIterator uncertain =
-        column.collectLeafDocuments(partialLeaves, range.leaf().reader().maxDoc());
-    int[] tested = new int[1];
-    return new DocumentFilter.Expensive(
-        (docs, count) -> {
-          int matchCount = 0;
-          for (int i = 0; i < count; i++) {
-            int next = uncertain.docID() < docs[i] ? uncertain.advance(docs[i]) : uncertain.docID();
-            tested[0] = docs[i];
-            if (next != docs[i] || filter.retainMatches(tested, 1) == 1) {
-              docs[matchCount++] = docs[i];
-            }
-          }
-          return matchCount;
-        });
+    return range.openValueBits(column.name(), predicate);
+  }
+
+  /**
+   * Returns false if there is no order, or if searching it would cost more than {@code maxCost}.
+   */
+  private boolean findRanks(long maxCost) {
+    if (order != null) {
+      return true;
+    }
+    long searchCount =
+        switch (predicate) {
+          case ValuePredicate.Range _ -> 1;
+          case ValuePredicate.AnyOf set -> set.ascending().length;
+          default -> Integer.MAX_VALUE;
+        };
+    // A part of a segment is often one of many.
+    long limit = range.getSize() == range.leaf().reader().maxDoc() ? maxCost : maxCost / 8;
+    ValueOrder found = searchCount * SEARCH_COST > limit ? null : column.findValueOrder();
+    if (found == null) {
+      return false;
+    }
+    List<Ranks> ranks = new ArrayList<>();
+    if (predicate instanceof ValuePredicate.Range(long min, long max)) {
+      ranks.add(found.findRanks(min, max));
+    } else if (predicate instanceof ValuePredicate.AnyOf set) {
+      long[] values = set.ascending().longs;
+      for (int i = 0; i < values.length; i++) {
+        if (i == 0 || values[i] != values[i - 1]) {
+          ranks.add(found.findRanks(values[i], values[i]));
+        }
+      }
+    }
+    order = found;
+    matchingRanks = ranks;
+    matchingCount = countRanks(ranks);
+    return true;
+  }
+
+  private List<Ranks> listOtherRanks() {
+    List<Ranks> others = new ArrayList<>();
+    int from = 0;
+    for (Ranks ranks : matchingRanks) {
+      others.add(new Ranks(from, ranks.from()));
+      from = ranks.to();
+    }
+    others.add(new Ranks(from, column.documents().valueCount()));
+    return others;
+  }
+
+  /** A scan can stop early, whereas the order yields the matches of the whole segment. */
+  private boolean prefersListing(List<Ranks> ranks) {
+    double scannedShare =
+        Math.min(1, (range.neededMatchCount() + 1.0) / (double) Math.max(1, estimateMatchCount()));
+    return (double) estimateListingCost(ranks) < scannedShare * range.getSize();
+  }
+
+  private long estimateListingCost(List<Ranks> ranks) {
+    for (Ranks part : ranks) {
+      if (!Objects.requireNonNull(order).isListed(part)) {
+        return Integer.MAX_VALUE;
+      }
+    }
+    return (long) LISTING_COST * countRanks(ranks);
+  }
+
+  /** Assumes an even spread. */
+  private long estimateMatchCount() {
+    return (long) matchingCount * range.getSize() / range.leaf().reader().maxDoc();
+  }
+
+  private SegmentClause listMatches(List<Ranks> ranks) throws IOException {
+    return collectRanks(column, Objects.requireNonNull(order), ranks, range).toClause();
+  }
+
+  private static int countRanks(List<Ranks> ranks) {
+    int count = 0;
+    for (Ranks part : ranks) {
+      count += part.getCount();
+    }
+    return count;
   }
 }

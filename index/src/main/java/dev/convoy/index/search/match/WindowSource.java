@@ -8,6 +8,8 @@ import java.util.function.UnaryOperator;
  * Reads {@link DocumentBits} over a range. Windows start small, because many searches stop early.
  */
 final class WindowSource implements DocumentSource {
+  static final int UNKNOWN_COUNT = -1;
+
   private static final int FIRST_WINDOW_SIZE = 1_024;
 
   private DocumentBits bits;
@@ -19,7 +21,16 @@ final class WindowSource implements DocumentSource {
   private int wordCount;
   private int nextWord;
 
+  /** The number of documents after the current window, or {@link #UNKNOWN_COUNT}. */
+  private int laterCount;
+
   WindowSource(DocumentBits bits, SegmentRange range) {
+    this(bits, range, UNKNOWN_COUNT);
+  }
+
+  /** {@code count} is the number of documents that {@code bits} has in {@code range}. */
+  WindowSource(DocumentBits bits, SegmentRange range, int count) {
+    this.laterCount = count;
     this.bits = bits;
     this.range = range;
     this.windowEnd = range.startDoc();
@@ -28,6 +39,7 @@ final class WindowSource implements DocumentSource {
   /** Must precede the first read. */
   void wrapBits(UnaryOperator<DocumentBits> wrapper) {
     bits = wrapper.apply(bits);
+    laterCount = UNKNOWN_COUNT;
   }
 
   /** {@code maxCount} must be at least 64. */
@@ -46,6 +58,9 @@ final class WindowSource implements DocumentSource {
 
   /** Counts the unread documents, and may stop once the count exceeds {@code limit}. */
   int countDocuments(long limit) throws IOException {
+    if (laterCount != UNKNOWN_COUNT) {
+      return laterCount + Words.countBits(words, nextWord, wordCount);
+    }
     int count = 0;
     do {
       count += Words.countBits(words, nextWord, wordCount);
@@ -82,6 +97,9 @@ final class WindowSource implements DocumentSource {
     nextWord = 0;
     Arrays.fill(words, 0, wordCount, 0);
     bits.setBits(from, windowEnd, words);
+    if (laterCount != UNKNOWN_COUNT) {
+      laterCount -= Words.countBits(words, 0, wordCount);
+    }
     return true;
   }
 }

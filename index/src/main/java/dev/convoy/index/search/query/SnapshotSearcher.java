@@ -10,6 +10,7 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.search.similarities.Similarity.SimScorer;
 import org.apache.lucene.util.SmallFloat;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,8 @@ public final class SnapshotSearcher extends IndexSearcher {
   private final SearchBudget budget;
   private final IdentityHashMap<Query, Weight> scoringWeights = new IdentityHashMap<>(1);
   private final IdentityHashMap<Query, Weight> filterWeights = new IdentityHashMap<>(1);
+  private final Map<Term, TermStatistics> termStatistics = new HashMap<>();
+  private final Map<String, CollectionStatistics> fieldStatistics = new HashMap<>();
 
   public SnapshotSearcher(
       ShardSnapshot snapshot, IndexInfo index, List<String> aliases, SearchBudget budget) {
@@ -75,17 +79,43 @@ public final class SnapshotSearcher extends IndexSearcher {
   /** Opens {@code query} on a segment. Its weight is created once per shard. */
   public ScorerSupplier openScorerSupplier(Query query, boolean needsScores, LeafReaderContext leaf)
       throws IOException {
+    ScorerSupplier supplier = getWeight(query, needsScores).scorerSupplier(leaf);
+    return supplier != null
+        ? supplier
+        : ConstantScoreScorerSupplier.fromIterator(
+            DocIdSetIterator.empty(), 0, ScoreMode.COMPLETE, leaf.reader().maxDoc());
+  }
+
+  /**
+   * Returns {@code query} in the form that is scored. {@link #findSimScorer} then knows its terms.
+   */
+  public Query prepareScoredQuery(Query query) throws IOException {
+    var _ = getWeight(query, true);
+    return rewrite(query);
+  }
+
+  /** Returns the number of live documents with a term of a scored query. */
+  public long getDocFreq(Term term) {
+    TermStatistics statistics = termStatistics.get(term);
+    return statistics == null ? 0 : statistics.docFreq();
+  }
+
+  /** Returns how Lucene scores a term of a scored query, or null if no document has it. */
+  public @Nullable SimScorer findSimScorer(Term term, float boost) throws IOException {
+    TermStatistics statistics = termStatistics.get(term);
+    return statistics == null
+        ? null
+        : getSimilarity().scorer(boost, collectionStatistics(term.field()), statistics);
+  }
+
+  private Weight getWeight(Query query, boolean needsScores) throws IOException {
     IdentityHashMap<Query, Weight> weights = needsScores ? scoringWeights : filterWeights;
     Weight weight = weights.get(query);
     if (weight == null) {
       weight = prepareWeight(query, needsScores);
       weights.put(query, weight);
     }
-    ScorerSupplier supplier = weight.scorerSupplier(leaf);
-    return supplier != null
-        ? supplier
-        : ConstantScoreScorerSupplier.fromIterator(
-            DocIdSetIterator.empty(), 0, ScoreMode.COMPLETE, leaf.reader().maxDoc());
+    return weight;
   }
 
   private Weight prepareWeight(Query query, boolean needsScores) throws IOException {
@@ -120,11 +150,22 @@ public final class SnapshotSearcher extends IndexSearcher {
     }
     // Lucene requires positive counts. BM25 does not read the total frequency.
     long count = Math.max(1, liveCount);
-    return new TermStatistics(term.bytes(), count, count);
+    var statistics = new TermStatistics(term.bytes(), count, count);
+    termStatistics.put(term, statistics);
+    return statistics;
   }
 
   @Override
   public CollectionStatistics collectionStatistics(String field) throws IOException {
+    CollectionStatistics statistics = fieldStatistics.get(field);
+    if (statistics == null) {
+      statistics = computeFieldStatistics(field);
+      fieldStatistics.put(field, statistics);
+    }
+    return statistics;
+  }
+
+  private CollectionStatistics computeFieldStatistics(String field) throws IOException {
     long documentCount = 0;
     long tokenCount = 0;
     for (LeafReaderContext leaf : leafContexts) {

@@ -6,7 +6,6 @@ import dev.convoy.index.engine.column.ValuePredicate;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.ConstantScoreWeight;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -71,8 +70,8 @@ final class ValueIndexQuery extends Query {
   }
 
   private ScorerSupplier openCandidates(int maxDoc) {
-    var leaves = new IntArrayList();
-    Objects.requireNonNull(column.valueIndex()).findLeaves(predicate, Integer.MAX_VALUE, leaves);
+    ValueIndex.Leaves leaves =
+        Objects.requireNonNull(column.valueIndex()).findLeaves(predicate, Integer.MAX_VALUE);
     return new ScorerSupplier() {
       @Override
       public Scorer get(long leadCost) throws IOException {
@@ -85,7 +84,7 @@ final class ValueIndexQuery extends Query {
 
       @Override
       public long cost() {
-        return (long) leaves.size() * ValueIndex.LEAF_SIZE;
+        return (long) leaves.getCount() * ValueIndex.LEAF_SIZE;
       }
     };
   }

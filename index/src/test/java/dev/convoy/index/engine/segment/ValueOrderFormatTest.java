@@ -42,7 +42,7 @@ final class ValueOrderFormatTest {
           long max = random.nextInt(4) == 0 ? min : values[random.nextInt(count)];
           assertRange(order, values, round == 0 ? Long.MIN_VALUE : min, max);
           int rank = random.nextInt(count);
-          assertThat(order.estimateValue(rank)).isLessThanOrEqualTo(sorted[rank]);
+          assertThat(order.getValue(rank)).isEqualTo(sorted[rank]);
         }
       }
     }

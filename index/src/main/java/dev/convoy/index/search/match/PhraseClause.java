@@ -1,0 +1,245 @@
+package dev.convoy.index.search.match;
+
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.search.common.ColumnValues;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.LongsRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A phrase without slop. The occurrences of its rarest term are the candidates, and each other term
+ * removes those at which it is missing. Positions are read only for documents that have both terms.
+ */
+final class PhraseClause implements SegmentClause {
+  private static final int BATCH_SIZE = ColumnValues.BATCH_SIZE;
+
+  /** A chunk of candidates ends with the document that reaches this count. */
+  private static final int CHUNK_SIZE = 4 * BATCH_SIZE;
+
+  /** Above this many postings per candidate, a search per candidate beats decoding them all. */
+  private static final int MAX_DECODED_PER_CANDIDATE = 64;
+
+  /** By ascending posting count. */
+  private final List<PhraseTerm> terms;
+
+  private final SegmentRange range;
+  private final SegmentClause general;
+
+  /** {@code offset} is the term's position in the phrase. */
+  private record PhraseTerm(InvertedIndex.Postings postings, int offset) {}
+
+  private PhraseClause(List<PhraseTerm> terms, SegmentRange range, SegmentClause general) {
+    this.terms = terms;
+    this.range = range;
+    this.general = general;
+  }
+
+  /** Returns null if the segment lacks a term. {@code general} is an equal clause. */
+  static @Nullable SegmentClause open(
+      PhraseQuery query, SegmentRange range, SegmentClause general) {
+    Column column = ColumnValues.findColumn(range.leaf().reader(), query.getField());
+    InvertedIndex index = column == null ? null : column.terms();
+    if (index == null) {
+      return null;
+    }
+    List<PhraseTerm> terms = new ArrayList<>();
+    for (Term term : query.getTerms()) {
+      int id = index.findTerm(term.bytes());
+      if (id < 0) {
+        return null;
+      }
+      InvertedIndex.Postings postings = index.getPostings(id);
+      if (postings.positions() == null) {
+        return general;
+      }
+      terms.add(new PhraseTerm(postings, query.getPositions()[terms.size()]));
+    }
+    terms.sort(Comparator.comparingInt(term -> term.postings.to() - term.postings.from()));
+    return new PhraseClause(terms, range, general);
+  }
+
+  @Override
+  public long estimateCost(long maxCost) {
+    return (long) terms.getFirst().postings.docFreq()
+        * range.getSize()
+        / range.leaf().reader().maxDoc();
+  }
+
+  @Override
+  public DocumentSource openSource(List<DocumentFilter> filters) {
+    return new WindowSource(openBits(), range);
+  }
+
+  @Override
+  public DocumentFilter openFilter(long candidateCount) throws IOException {
+    return general.openFilter(candidateCount);
+  }
+
+  @Override
+  public DocumentBits openBits() {
+    return new Matcher();
+  }
+
+  private static final class TermCursor {
+    final LongArray documents;
+    final LongArray positions;
+    final int offset;
+    final int end;
+    int index;
+
+    TermCursor(PhraseTerm term) {
+      documents = term.postings.documents().openScanner();
+      positions = Objects.requireNonNull(term.postings.positions()).openScanner();
+      offset = term.offset;
+      index = term.postings.from();
+      end = term.postings.to();
+    }
+
+    int findDocument(int from, int doc) {
+      return documents.findLowerBound(from, end, doc);
+    }
+  }
+
+  private final class Matcher implements DocumentBits {
+    private final List<TermCursor> cursors = terms.stream().map(TermCursor::new).toList();
+
+    // The candidates, ascending: their documents, and the positions at which the phrase would
+    // start.
+    private int[] docs = IntsRef.EMPTY_INTS;
+    private int[] starts = IntsRef.EMPTY_INTS;
+    private int count;
+    private int keptCount;
+
+    /**
+     * By a document's distance from the first one, 1 plus the index of its first candidate, or 0.
+     */
+    private int[] firstCandidates = IntsRef.EMPTY_INTS;
+
+    // One batch of another term's postings.
+    private int[] batchDocs = IntsRef.EMPTY_INTS;
+    private int[] batchIndexes = IntsRef.EMPTY_INTS;
+    private long[] batchPositions = LongsRef.EMPTY_LONGS;
+
+    @Override
+    public void setBits(int from, int to, long[] words) {
+      TermCursor lead = cursors.getFirst();
+      lead.index = lead.findDocument(lead.index, from);
+      for (int end = lead.findDocument(lead.index, to); lead.index < end; ) {
+        loadCandidates(lead, end);
+        for (int term = 1; term < cursors.size() && count > 0; term++) {
+          retainCandidates(cursors.get(term));
+        }
+        Words.setDocuments(docs, 0, count, Words.getBase(from), words);
+      }
+    }
+
+    private void loadCandidates(TermCursor lead, int windowEnd) {
+      int end = windowEnd;
+      if (end - lead.index > CHUNK_SIZE) {
+        range.budget().checkDeadline();
+        int last = lead.index + CHUNK_SIZE;
+        end = lead.findDocument(last, (int) lead.documents.get(last) + 1);
+      }
+      count = end - lead.index;
+      if (count > Math.max(docs.length, 2 * CHUNK_SIZE)) {
+        range.budget().reserveBytes(2L * Integer.BYTES * (count - docs.length));
+      }
+      docs = ArrayUtil.growNoCopy(docs, count);
+      starts = ArrayUtil.growNoCopy(starts, count);
+      lead.documents.copyRange(lead.index, count, docs);
+      lead.positions.copyRange(lead.index, count, starts);
+      for (int i = 0; i < count; i++) {
+        starts[i] -= lead.offset;
+      }
+      lead.index = end;
+    }
+
+    private void retainCandidates(TermCursor term) {
+      int from = term.findDocument(term.index, docs[0]);
+      term.index = term.findDocument(from, docs[count - 1] + 1);
+      keptCount = 0;
+      if (term.index - from > (long) count * MAX_DECODED_PER_CANDIDATE) {
+        searchPostings(term, from);
+      } else {
+        scanPostings(term, from);
+      }
+      count = keptCount;
+    }
+
+    private void searchPostings(TermCursor term, int from) {
+      int index = from;
+      for (int i = 0; i < count; i++) {
+        index = term.documents.findLowerBound(index, term.index, docs[i]);
+        int end = term.documents.findLowerBound(index, term.index, docs[i] + 1L);
+        long position = (long) starts[i] + term.offset;
+        index = term.positions.findLowerBound(index, end, position);
+        if (index < end && term.positions.get(index) == position) {
+          keepCandidate(i);
+        }
+      }
+    }
+
+    private void scanPostings(TermCursor term, int from) {
+      int firstDoc = docs[0];
+      int span = docs[count - 1] - firstDoc + 1;
+      firstCandidates = ArrayUtil.growNoCopy(firstCandidates, span);
+      int[] table = firstCandidates;
+      Arrays.fill(table, 0, span, 0);
+      for (int i = count - 1; i >= 0; i--) {
+        table[docs[i] - firstDoc] = i + 1;
+      }
+      int maxLength = Math.min(BATCH_SIZE, term.index - from);
+      batchDocs = ArrayUtil.growNoCopy(batchDocs, maxLength);
+      batchIndexes = ArrayUtil.growNoCopy(batchIndexes, maxLength);
+      batchPositions = ArrayUtil.growNoCopy(batchPositions, maxLength);
+      int next = 0;
+      for (int start = from; start < term.index; ) {
+        int length = Math.min(term.index - start, BATCH_SIZE - start % BATCH_SIZE);
+        term.documents.copyRange(start, length, batchDocs);
+        int sharedCount = selectSharedDocuments(firstDoc, start, length);
+        term.positions.gather(batchIndexes, sharedCount, batchPositions);
+        for (int i = 0; i < sharedCount; i++) {
+          int doc = batchDocs[batchIndexes[i] - start];
+          long phraseStart = batchPositions[i] - term.offset;
+          next = Math.max(next, table[doc - firstDoc] - 1);
+          while (next < count && docs[next] == doc && starts[next] <= phraseStart) {
+            if (starts[next] == phraseStart) {
+              keepCandidate(next);
+            }
+            next++;
+          }
+        }
+        start += length;
+      }
+    }
+
+    /** Writes the indexes of the batch's postings whose document has a candidate. */
+    private int selectSharedDocuments(int firstDoc, int start, int length) {
+      int[] table = firstCandidates;
+      int[] postingDocs = batchDocs;
+      int[] selected = batchIndexes;
+      int selectedCount = 0;
+      for (int i = 0; i < length; i++) {
+        selected[selectedCount] = start + i;
+        selectedCount += -table[postingDocs[i] - firstDoc] >>> 31;
+      }
+      return selectedCount;
+    }
+
+    private void keepCandidate(int index) {
+      docs[keptCount] = docs[index];
+      starts[keptCount++] = starts[index];
+    }
+  }
+}

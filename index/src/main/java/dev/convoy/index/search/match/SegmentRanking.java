@@ -1,0 +1,115 @@
+package dev.convoy.index.search.match;
+
+import dev.convoy.index.search.common.Scores;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReader;
+import org.jspecify.annotations.Nullable;
+
+/** Scores those matches of one segment that can enter a queue of the best scores. */
+public final class SegmentRanking implements Scores {
+  private final ScoreBounds bounds;
+  private final LeafReader reader;
+
+  /** By descending maximum score. */
+  private final List<TermBound> terms = new ArrayList<>();
+
+  // The state of the current range.
+  private @Nullable SegmentRange range;
+  private Threshold threshold = () -> null;
+  private @Nullable ScoreFilter filter;
+  private @Nullable ScorerCursor scorer;
+
+  /** A score that documents must reach or exceed to enter the queue. */
+  public record MinScore(float score, boolean mustExceed) {}
+
+  @FunctionalInterface
+  public interface Threshold {
+    /** Returns null while the queue takes any score. */
+    @Nullable MinScore findMinScore();
+  }
+
+  public SegmentRanking(ScoreBounds bounds, LeafReader reader) {
+    this.bounds = bounds;
+    this.reader = reader;
+    for (ScoreBounds.ScoredTerm term : bounds.listTerms()) {
+      TermBound bound = TermBound.open(term, reader);
+      if (bound != null) {
+        terms.add(bound);
+      }
+    }
+    terms.sort(Comparator.comparingDouble(term -> -term.maxScore));
+    double sum = bounds.getConstant();
+    for (TermBound term : terms.reversed()) {
+      term.remainingScore = sum;
+      sum += term.maxScore;
+    }
+  }
+
+  /**
+   * Starts a range, whose documents must then be passed in ascending order. Returns false if none
+   * of them can reach {@code newThreshold}.
+   */
+  public boolean startRange(SegmentRange newRange, Threshold newThreshold) {
+    range = newRange;
+    threshold = newThreshold;
+    filter = null;
+    scorer = null;
+    double maxScore =
+        terms.isEmpty()
+            ? getConstant()
+            : terms.getFirst().maxScore + terms.getFirst().remainingScore;
+    return (float) maxScore >= getMinBound();
+  }
+
+  /** Keeps and scores the matches that may enter the queue, and returns their number. */
+  public int retainScored(int[] docs, int count) throws IOException {
+    if (filter == null) {
+      filter = openScoreFilter();
+    }
+    int competitiveCount = filter.retainMatches(docs, count);
+    if (competitiveCount == 0) {
+      return 0;
+    }
+    if (scorer == null) {
+      SegmentRange current = Objects.requireNonNull(range);
+      scorer =
+          new ScorerCursor(
+              bounds
+                  .getSearcher()
+                  .openScorerSupplier(bounds.getQuery(), true, current.leaf())
+                  .get(Long.MAX_VALUE),
+              current,
+              true);
+    }
+    return scorer.retainMatches(docs, competitiveCount);
+  }
+
+  @Override
+  public float getScore(int doc) {
+    return Objects.requireNonNull(scorer).getScore(doc);
+  }
+
+  SegmentClause openClause() {
+    return new CompetitiveClause(this, terms, Objects.requireNonNull(range));
+  }
+
+  ScoreFilter openScoreFilter() throws IOException {
+    return new ScoreFilter(this, terms, reader);
+  }
+
+  double getConstant() {
+    return bounds.getConstant();
+  }
+
+  /** Returns the smallest bound of a document that must be scored. */
+  float getMinBound() {
+    MinScore minimum = threshold.findMinScore();
+    return minimum == null
+        ? Float.NEGATIVE_INFINITY
+        : bounds.toMinBound(minimum.score, minimum.mustExceed);
+  }
+}
