@@ -3,9 +3,11 @@ package dev.convoy.index.engine;
 import dev.convoy.index.engine.segment.SegmentWriter;
 import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.MemoryBudget;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.format.Capability;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The limits that the engines of one node share. Thread-safe. */
@@ -34,6 +36,9 @@ public final class EngineResources {
 
   /** Limits the segments whose omitted columns are being built, each of which holds a tail. */
   final Semaphore columnBuildPermits = new Semaphore(2, true);
+
+  /** Called after a shard's documents may have been erased, so that caches drop its values. */
+  volatile Consumer<ShardId> erasureListener = _ -> {};
 
   private final Semaphore scratchEnginePermits = new Semaphore(MAX_SCRATCH_ENGINES, true);
 
@@ -88,6 +93,10 @@ public final class EngineResources {
 
   boolean isActive(Capability capability) {
     return isActive.test(capability);
+  }
+
+  public void setErasureListener(Consumer<ShardId> listener) {
+    erasureListener = listener;
   }
 
   /** Limits the temporary engines of rebuilds, each of which holds a tail and uses a core. */

@@ -347,11 +347,13 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   @Override
   public void compact(CompactionSpec spec) throws IOException {
     rewriter.compact(spec);
+    resources.erasureListener.accept(shardId);
   }
 
   @Override
   public void installCompacted(List<Path> paths) throws IOException {
     rewriter.installCompacted(paths);
+    resources.erasureListener.accept(shardId);
   }
 
   @Override
@@ -424,6 +426,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       stateLock.unlock();
     }
     resources.loadedShards.removeEngine(this);
+    resources.erasureListener.accept(shardId);
     synchronized (mergeLock) {
       synchronized (flushLock) {
         directory.close();

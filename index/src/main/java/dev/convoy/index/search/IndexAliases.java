@@ -28,13 +28,31 @@ public record IndexAliases(Map<String, List<String>> aliasesByTarget) {
 
   /** Returns false if {@code json} holds no query on {@code _index}. */
   public static boolean mayBeQueriedBy(JsonNode json) {
-    JsonNode queryString = json.path("query_string");
-    return json.has("_index")
-        || listsIndexField(json.path("multi_match").path("fields"))
-        || listsIndexField(queryString.path("fields"))
-        || listsIndexField(queryString.path("default_field"))
-        || namesIndexField(queryString.path("query").stringValue(""))
-        || json.valueStream().anyMatch(IndexAliases::mayBeQueriedBy);
+    if (json.isArray()) {
+      for (JsonNode element : json) {
+        if (element.isContainer() && mayBeQueriedBy(element)) {
+          return true;
+        }
+      }
+      return false;
+    }
+    for (Map.Entry<String, JsonNode> property : json.properties()) {
+      JsonNode value = property.getValue();
+      boolean namesIndex =
+          switch (property.getKey()) {
+            case "_index" -> true;
+            case "multi_match" -> listsIndexField(value.path("fields"));
+            case "query_string" ->
+                listsIndexField(value.path("fields"))
+                    || listsIndexField(value.path("default_field"))
+                    || namesIndexField(value.path("query").stringValue(""));
+            default -> false;
+          };
+      if (namesIndex || (value.isContainer() && mayBeQueriedBy(value))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean listsIndexField(JsonNode fields) {

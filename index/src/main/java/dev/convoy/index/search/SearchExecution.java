@@ -7,25 +7,34 @@ import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.index.search.common.Slices;
 import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One search over some of a node's shards, on one thread. The shards share a hit queue and a match
- * count, so passing the newest shard first lets older ones be skipped.
+ * One search over some of a node's shards. The shards share a hit queue and a match count, so
+ * passing the newest shard first lets older ones be skipped. Not thread-safe.
  */
 public final class SearchExecution {
+  /** Fewer documents are aggregated before another thread has started. */
+  private static final int MIN_SLICE_DOCUMENT_COUNT = 1 << 15;
+
   private final SearchRequest request;
   private final SearchBudget budget;
   private final HitQueue queue;
@@ -34,7 +43,30 @@ public final class SearchExecution {
   private final List<byte[]> shardAggregations = new ArrayList<>();
   private final FieldDefinitions fields = new FieldDefinitions();
   private long matchCount;
-  private long aggregationBytes;
+  private final Map<Mapping, Optional<ResultCache>> resultCaches = new HashMap<>();
+  private final AtomicLong aggregationBytes = new AtomicLong();
+  private final AtomicInteger aggregatedCount = new AtomicInteger();
+
+  /** An open shard of an index. */
+  public record Shard(IndexInfo index, ShardSnapshot snapshot) {}
+
+  /** A shard that the query's time range does not exclude. */
+  private static final class ShardTask {
+    final ShardSnapshot snapshot;
+    final ShardLayout layout;
+    final SearchPlan plan;
+    final @Nullable ResultCache cache;
+    @Nullable ShardResult result;
+
+    ShardTask(
+        ShardSnapshot snapshot, ShardLayout layout, SearchPlan plan, @Nullable ResultCache cache) {
+      this.snapshot = snapshot;
+      this.layout = layout;
+      this.plan = plan;
+      this.cache = cache;
+      this.result = cache == null ? null : cache.findResult(snapshot.getShardId(), layout);
+    }
+  }
 
   private record ShardName(String indexName, int shard) {}
 
@@ -51,44 +83,35 @@ public final class SearchExecution {
    * or {@link #finish}.
    */
   public void searchShard(IndexInfo index, ShardSnapshot snapshot) {
-    ShardLayout layout =
-        ShardReadException.attributeFailure(
-            snapshot.getShardId(), () -> ShardLayout.getOrCreate(index, snapshot));
-    SearchPlan plan = preparePlan(layout.mapping(), layout.maxResultWindow());
-    TimeBoundedQuery query = plan.query();
-    if (query.isBounded()
-        && !plan.request().aggregations().readsUnmatchedDocuments()
-        && (query.min() > layout.maxTimestamp() || query.max() < layout.minTimestamp())) {
-      return;
+    searchShards(List.of(new Shard(index, snapshot)), 1);
+  }
+
+  /**
+   * Like {@link #searchShard} for each of {@code batch}, whose aggregations may use idle cores.
+   *
+   * @param totalCount the number of shards in all batches, by which the heap is projected
+   */
+  public void searchShards(List<Shard> batch, int totalCount) {
+    List<ShardTask> tasks = new ArrayList<>(needsAllShards() ? batch.size() : 0);
+    for (Shard shard : batch) {
+      ShardTask task = prepareShard(shard);
+      if (task == null) {
+        aggregatedCount.incrementAndGet();
+      } else if (needsAllShards()) {
+        tasks.add(task);
+      } else {
+        finishShard(task, totalCount);
+      }
     }
-    budget.checkDeadline();
-    // Reading a sealed segment blocks on the disk.
-    if (!plan.matches().isSimple() || layout.isSealed()) {
-      budget.abortTrial();
+    if (tasks.size() > 1) {
+      aggregateShards(tasks, totalCount);
     }
-    long countBefore = queue.getAddedCount();
-    byte[] aggregations;
-    // The shard's buckets are garbage once they are serialized.
-    try (SearchBudget shardBudget = budget.createChild()) {
-      var search = new ShardSearch(plan, snapshot, layout, queue, shardBudget);
-      aggregations =
-          ColumnAccount.<byte @Nullable []>runSearch(
-              shardBudget::reserveBytes,
-              () ->
-                  ShardReadException.<byte @Nullable []>attributeFailure(
-                      snapshot.getShardId(), () -> runSearch(search, plan, index)));
-    }
-    if (queue.getAddedCount() > countBefore) {
-      shards.put(
-          new ShardName(index.getName(), snapshot.getShardId().shard()),
-          new SearchedShard(snapshot, plan));
-    }
-    if (aggregations != null) {
-      budget.reserveBytes(aggregations.length);
-      shardAggregations.add(aggregations);
-      aggregationBytes += aggregations.length;
-      fields.addAll(plan.lookup().getAggregatedFields());
-    }
+    tasks.forEach(task -> finishShard(task, totalCount));
+  }
+
+  /** Returns whether {@link #trySkipShard} skips no shard. */
+  public boolean needsAllShards() {
+    return !request.aggregations().isEmpty();
   }
 
   /**
@@ -106,8 +129,7 @@ public final class SearchExecution {
    * @param shardMatchCount negative if it is unknown
    */
   public boolean trySkipShard(IndexInfo index, long maxTimestamp, int shardMatchCount) {
-    if (!request.aggregations().isEmpty()
-        || (shardMatchCount < 0 && matchCount <= request.countLimit())) {
+    if (needsAllShards() || (shardMatchCount < 0 && matchCount <= request.countLimit())) {
       return false;
     }
     SearchPlan plan =
@@ -127,11 +149,6 @@ public final class SearchExecution {
     return request.hits().getWindowSize() - queue.getAddedCount();
   }
 
-  /** Returns the size of the aggregation results of the shards so far. */
-  public long getAggregationBytes() {
-    return aggregationBytes;
-  }
-
   /** Fetches the documents of the best hits so far. The caller may then close the snapshots. */
   public void releaseSnapshots() {
     if (!shards.isEmpty()) {
@@ -145,18 +162,129 @@ public final class SearchExecution {
     return new PartialResult(fetchDocuments(), matchCount, shardAggregations, fields);
   }
 
-  /** Counts the shard's matches, and returns its aggregations. */
-  private byte @Nullable [] runSearch(ShardSearch search, SearchPlan plan, IndexInfo index)
-      throws IOException {
-    ConvoyException rejection = plan.rejection();
-    long shardMatchCount =
-        search.searchSegments(rejection == null ? request.countLimit() - matchCount : 0);
-    if (rejection != null && shardMatchCount > 0) {
-      throw rejection.withReason(
-          "in index [%s], %s".formatted(index.getName(), rejection.getReason()));
+  private @Nullable ShardTask prepareShard(Shard shard) {
+    ShardLayout layout =
+        ShardReadException.attributeFailure(
+            shard.snapshot.getShardId(),
+            () -> ShardLayout.getOrCreate(shard.index, shard.snapshot));
+    SearchPlan plan = preparePlan(layout.mapping(), layout.maxResultWindow());
+    TimeBoundedQuery query = plan.query();
+    if (query.isBounded()
+        && !plan.request().aggregations().readsUnmatchedDocuments()
+        && (query.min() > layout.maxTimestamp() || query.max() < layout.minTimestamp())) {
+      return null;
     }
-    matchCount += shardMatchCount;
-    return search.aggregateMatches();
+    budget.checkDeadline();
+    // Reading a sealed segment blocks on the disk.
+    if (!plan.matches().isSimple() || layout.isSealed()) {
+      budget.abortTrial();
+    }
+    ResultCache cache =
+        needsAllShards()
+            ? resultCaches
+                .computeIfAbsent(
+                    layout.mapping(),
+                    _ -> Optional.ofNullable(ResultCache.open(plan, budget.getCache())))
+                .orElse(null)
+            : null;
+    var task = new ShardTask(shard.snapshot, layout, plan, cache);
+    if (task.result != null) {
+      reserveResult(task.result, 0);
+    }
+    return task;
+  }
+
+  /**
+   * Aggregates the shards that need no hits, or whose hits a second search finds at little cost.
+   */
+  private void aggregateShards(List<ShardTask> tasks, int totalCount) {
+    List<ShardTask> selected =
+        tasks.stream()
+            .filter(
+                task ->
+                    task.result == null
+                        && task.plan.rejection() == null
+                        && (request.hits().size() == 0 || task.plan.canSkipHits()))
+            .toList();
+    long documentCount = selected.stream().mapToLong(task -> task.layout.countDocuments()).sum();
+    Slices.Slice slice =
+        part ->
+            selected.get(part).result =
+                runSearch(selected.get(part), ShardSearch.Goal.MATCHES, 0, totalCount);
+    try {
+      var _ =
+          Slices.runParts(
+              selected.size(),
+              (int) Math.min(selected.size(), documentCount / MIN_SLICE_DOCUMENT_COUNT),
+              slice,
+              () -> slice,
+              budget.getIdleCores());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Collects the shard's hits, and its matches unless they are known. */
+  private void finishShard(ShardTask task, int totalCount) {
+    long countBefore = queue.getAddedCount();
+    ConvoyException rejection = task.plan.rejection();
+    ShardResult result = task.result;
+    if (result == null) {
+      result =
+          runSearch(
+              task,
+              ShardSearch.Goal.BOTH,
+              rejection == null ? request.countLimit() - matchCount : 0,
+              totalCount);
+    } else if (request.hits().size() > 0 && result.matchCount() > 0) {
+      var _ = runSearch(task, ShardSearch.Goal.HITS, -1, totalCount);
+    }
+    String indexName = task.layout.index().getName();
+    if (rejection != null && result.matchCount() > 0) {
+      throw rejection.withReason("in index [%s], %s".formatted(indexName, rejection.getReason()));
+    }
+    matchCount += result.matchCount();
+    if (queue.getAddedCount() > countBefore) {
+      shards.put(
+          new ShardName(indexName, task.snapshot.getShardId().shard()),
+          new SearchedShard(task.snapshot, task.plan));
+    }
+    if (result.aggregations() != null) {
+      shardAggregations.add(result.aggregations());
+      fields.addAll(task.plan.lookup().getAggregatedFields());
+    }
+  }
+
+  /** With the goal {@code MATCHES}, several threads may call this at once. */
+  private ShardResult runSearch(
+      ShardTask task, ShardSearch.Goal goal, long countLimit, int totalCount) {
+    ShardId shardId = task.snapshot.getShardId();
+    ShardResult result;
+    // The shard's buckets are garbage once they are serialized.
+    try (SearchBudget shardBudget = budget.createChild()) {
+      var search = new ShardSearch(task.plan, task.snapshot, task.layout, goal, queue, shardBudget);
+      result =
+          ColumnAccount.runSearch(
+              shardBudget::reserveBytes,
+              () ->
+                  ShardReadException.attributeFailure(
+                      shardId, () -> search.searchSegments(countLimit)));
+    }
+    if (goal != ShardSearch.Goal.HITS && needsAllShards()) {
+      reserveResult(result, totalCount);
+      if (task.cache != null) {
+        task.cache.putResult(shardId, task.layout, result);
+      }
+      budget.checkDeadline();
+    }
+    return result;
+  }
+
+  private void reserveResult(ShardResult result, int totalCount) {
+    int byteCount = result.aggregations() == null ? 0 : result.aggregations().length;
+    budget.reserveBytes(byteCount);
+    budget.checkProjection(
+        aggregationBytes.addAndGet(byteCount), aggregatedCount.incrementAndGet(), totalCount);
   }
 
   private TopHits fetchDocuments() {

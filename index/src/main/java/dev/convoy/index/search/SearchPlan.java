@@ -38,6 +38,11 @@ record SearchPlan(
   private static final SearchRequest COUNT_REQUEST =
       SearchRequest.parse(Json.MAPPER.createObjectNode().put("size", 0), 0, null);
 
+  /** The maximum score covers every match, so nothing may be skipped if hits have scores. */
+  boolean canSkipHits() {
+    return hits.isNewestFirst() && !request.hits().needsScores();
+  }
+
   /** Throws a 400 if the mapping cannot run {@code request}. */
   static SearchPlan compile(SearchRequest request, FieldLookup lookup, QuerySize size) {
     checkStoredFields(request, lookup.getMapping());

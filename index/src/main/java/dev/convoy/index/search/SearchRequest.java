@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
  * @param cursor the last hit of a scroll's previous page
  * @param countLimit matches are counted exactly up to this number; negative if not at all
  * @param targetFields the result of {@link FieldResolver} for a target with several mappings
+ * @param usesCache whether shards may reuse and keep counts and aggregations
  */
 public record SearchRequest(
     JsonNode body,
@@ -34,11 +35,13 @@ public record SearchRequest(
     long countLimit,
     Aggregations aggregations,
     @Nullable FieldDefinitions targetFields,
-    IndexAliases aliases) {
+    IndexAliases aliases,
+    boolean usesCache) {
   private static final int CURSOR_FLAG = 1;
   private static final int TARGET_FIELDS_FLAG = 2;
   private static final int ALIASES_FLAG = 4;
   private static final int KEYWORD_TEXT_FLAG = 8;
+  private static final int NO_CACHE_FLAG = 16;
   private static final int DEFAULT_COUNT_LIMIT = 10_000;
 
   /** Throws a 400 for an invalid or unsupported option. */
@@ -94,7 +97,8 @@ public record SearchRequest(
         parseCountLimit(options),
         Aggregations.parse(body, nowMillis),
         null,
-        IndexAliases.NONE);
+        IndexAliases.NONE,
+        true);
   }
 
   public static SearchRequest readFrom(ByteReader input) {
@@ -103,11 +107,13 @@ public record SearchRequest(
     int flags = input.readByte();
     SearchRequest request =
         parse(body, nowMillis, (flags & CURSOR_FLAG) != 0 ? Hit.readFrom(input) : null);
-    return request.withResolution(
-        (flags & TARGET_FIELDS_FLAG) != 0
-            ? FieldDefinitions.readFrom(input, (flags & KEYWORD_TEXT_FLAG) != 0)
-            : null,
-        (flags & ALIASES_FLAG) != 0 ? IndexAliases.readFrom(input) : IndexAliases.NONE);
+    return request
+        .withCache((flags & NO_CACHE_FLAG) == 0)
+        .withResolution(
+            (flags & TARGET_FIELDS_FLAG) != 0
+                ? FieldDefinitions.readFrom(input, (flags & KEYWORD_TEXT_FLAG) != 0)
+                : null,
+            (flags & ALIASES_FLAG) != 0 ? IndexAliases.readFrom(input) : IndexAliases.NONE);
   }
 
   public void writeTo(ByteWriter output) {
@@ -117,7 +123,8 @@ public record SearchRequest(
         (cursor != null ? CURSOR_FLAG : 0)
             | (targetFields != null ? TARGET_FIELDS_FLAG : 0)
             | (targetFields != null && targetFields.usesKeywordText() ? KEYWORD_TEXT_FLAG : 0)
-            | (aliases.isEmpty() ? 0 : ALIASES_FLAG));
+            | (aliases.isEmpty() ? 0 : ALIASES_FLAG)
+            | (usesCache ? 0 : NO_CACHE_FLAG));
     if (cursor != null) {
       cursor.writeTo(output);
     }
@@ -141,7 +148,26 @@ public record SearchRequest(
         Long.MAX_VALUE,
         aggregations,
         targetFields,
-        aliases);
+        aliases,
+        usesCache);
+  }
+
+  /** Returns this request with the value of the {@code request_cache} parameter. */
+  public SearchRequest withCache(boolean isEnabled) {
+    return isEnabled == usesCache
+        ? this
+        : new SearchRequest(
+            body,
+            nowMillis,
+            cursor,
+            query,
+            hits,
+            searchAfter,
+            countLimit,
+            aggregations,
+            targetFields,
+            aliases,
+            isEnabled);
   }
 
   /** Returns this request with what its coordinator has resolved. */
@@ -156,7 +182,8 @@ public record SearchRequest(
         countLimit,
         aggregations,
         fields,
-        newAliases);
+        newAliases,
+        usesCache);
   }
 
   private static long parseCountLimit(Options options) {

@@ -4,14 +4,19 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.segment.SealedSegment;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every search of one state of a shard needs first. Deriving it per search would take a dozen
  * cache misses in each old generation, even in those that a time range excludes.
+ *
+ * @param cacheKey identifies this state and index. It is null with a memory tail, which the next
+ *     write changes.
  */
 record ShardLayout(
     IndexInfo index,
@@ -20,7 +25,8 @@ record ShardLayout(
     List<SegmentTimestamps> newestFirst,
     long minTimestamp,
     long maxTimestamp,
-    boolean isSealed) {
+    boolean isSealed,
+    @Nullable Object cacheKey) {
   /** Returns the layout that is attached to {@code snapshot}, or attaches a new one. */
   @SuppressWarnings("ReferenceEquality") // An equal index with another identity only costs a miss.
   static ShardLayout getOrCreate(IndexInfo index, ShardSnapshot snapshot) {
@@ -48,9 +54,16 @@ record ShardLayout(
             leaves.stream()
                 .anyMatch(
                     leaf ->
-                        ((ColumnLeafReader) leaf.reader()).getColumns() instanceof SealedSegment));
+                        ((ColumnLeafReader) leaf.reader()).getColumns() instanceof SealedSegment),
+            leaves.stream().anyMatch(leaf -> ColumnValues.isTail(leaf.reader()))
+                ? null
+                : new Object());
     snapshot.setAttachment(layout);
     return layout;
+  }
+
+  long countDocuments() {
+    return newestFirst.stream().mapToLong(segment -> segment.leaf.reader().maxDoc()).sum();
   }
 
   /**

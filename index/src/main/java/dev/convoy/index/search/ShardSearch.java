@@ -50,6 +50,8 @@ final class ShardSearch {
   private final ShardLayout layout;
   private final HitQueue queue;
   private final SearchBudget budget;
+  private final boolean collectsHits;
+  private final boolean aggregates;
 
   /** Created for the first segment that is not pruned. */
   private @Nullable SnapshotSearcher searcher;
@@ -76,8 +78,8 @@ final class ShardSearch {
 
   private final DocumentBatch batch = new DocumentBatch();
 
-  /** What a range is read for. Matches are counted and aggregated. */
-  private enum Goal {
+  /** What a shard or a range is read for. Matches are counted and aggregated. */
+  enum Goal {
     HITS,
     MATCHES,
     BOTH
@@ -87,8 +89,11 @@ final class ShardSearch {
       SearchPlan plan,
       ShardSnapshot snapshot,
       ShardLayout layout,
+      Goal goal,
       HitQueue queue,
       SearchBudget budget) {
+    this.collectsHits = goal != Goal.MATCHES && plan.request().hits().size() > 0;
+    this.aggregates = goal != Goal.HITS && !plan.request().aggregations().isEmpty();
     this.request = plan.request();
     this.plan = plan;
     this.matchPlan = plan.matches();
@@ -99,8 +104,10 @@ final class ShardSearch {
     this.budget = budget;
   }
 
-  /** Returns the number of matches, which is exact unless it exceeds {@code limit}. */
-  long searchSegments(long limit) throws IOException {
+  /**
+   * The number of matches is exact if they are aggregated, or if it does not exceed {@code limit}.
+   */
+  ShardResult searchSegments(long limit) throws IOException {
     countLimit = limit;
 
     List<SegmentTimestamps> newestFirst = layout.newestFirst();
@@ -114,33 +121,28 @@ final class ShardSearch {
         }
       }
     }
-    return matchCount;
+    return new ShardResult(matchCount, aggregateMatches());
   }
 
   /** Returns the serialized aggregations, or null if the shard adds nothing to them. */
-  byte @Nullable [] aggregateMatches() throws IOException {
+  private byte @Nullable [] aggregateMatches() throws IOException {
     Aggregations aggregations = request.aggregations();
-    return aggregations.isEmpty() || (matchCount == 0 && !aggregations.readsUnmatchedDocuments())
+    return !aggregates || (matchCount == 0 && !aggregations.readsUnmatchedDocuments())
         ? null
         : aggregations.aggregateShard(
             new ShardContext(getSearcher(), plan.lookup(), budget, matchSets));
   }
 
   private boolean needsAllMatches() {
-    return matchCount <= countLimit || !request.aggregations().isEmpty();
-  }
-
-  /** The maximum score covers every match, so nothing may be skipped if hits have scores. */
-  private boolean canSkipHits() {
-    return plan.hits().isNewestFirst() && !request.hits().needsScores();
+    return matchCount <= countLimit || aggregates;
   }
 
   private boolean mayContainHits(LeafReaderContext leaf, SegmentTimestamps timestamps)
       throws IOException {
-    if (request.hits().size() == 0) {
+    if (!collectsHits) {
       return false;
     }
-    if (canSkipHits()) {
+    if (plan.canSkipHits()) {
       return !timestamps.isDense()
           || timestamps.mayIntersect(
               plan.hits().getMinTimestamp(queue), plan.hits().getMaxTimestamp());
@@ -169,9 +171,9 @@ final class ShardSearch {
   /** Creates a range that knows about how many of its matches the search needs. */
   private SegmentRange createRange(
       SegmentTimestamps timestamps, int startDoc, int endDoc, boolean needsHits) {
-    boolean stopsAtHits = !needsHits || (timestamps.isSorted() && canSkipHits());
+    boolean stopsAtHits = !needsHits || (timestamps.isSorted() && plan.canSkipHits());
     long neededCount =
-        stopsAtHits && request.aggregations().isEmpty()
+        stopsAtHits && !aggregates
             ? Math.max(countLimit - matchCount, needsHits ? request.hits().getWindowSize() : 0)
             : Integer.MAX_VALUE;
     return new SegmentRange(
@@ -186,7 +188,7 @@ final class ShardSearch {
     int endDoc = maxDoc;
     if (timestamps.isSorted()) {
       long pageMax =
-          canSkipHits() && !needsAllMatches() ? plan.hits().getMaxTimestamp() : Long.MAX_VALUE;
+          plan.canSkipHits() && !needsAllMatches() ? plan.hits().getMaxTimestamp() : Long.MAX_VALUE;
       startDoc = timestamps.countAbove(Math.min(query.max(), pageMax));
       endDoc = timestamps.countAtOrAbove(query.min());
     }
@@ -275,7 +277,8 @@ final class ShardSearch {
    */
   private boolean tryCollectByValue(SegmentRange range, SegmentTimestamps timestamps)
       throws IOException {
-    HitBounds bounds = timestamps.isSorted() && canSkipHits() ? null : openBounds(range.leaf());
+    HitBounds bounds =
+        timestamps.isSorted() && plan.canSkipHits() ? null : openBounds(range.leaf());
     Column column = bounds == null ? null : bounds.findDenseColumn();
     if (bounds == null || column == null) {
       return false;
@@ -331,9 +334,10 @@ final class ShardSearch {
     Object filter = matchPlan.getFilterKey();
     Object segment = ((ColumnLeafReader) leaf.reader()).getColumns().getCacheKey();
     return filter == null
+            || !request.usesCache()
             || segment == null
             || matchCount > countLimit
-            || !request.aggregations().isEmpty()
+            || aggregates
             || leaf.reader().hasDeletions()
             || checksTime(timestamps)
         ? null
@@ -390,9 +394,7 @@ final class ShardSearch {
             ? plan.hits().openSegment(getSearcher(), range.leaf().reader(), scores, budget)
             : null;
     DocumentSet.Builder matchSet =
-        goal == Goal.HITS || request.aggregations().isEmpty()
-            ? null
-            : matchPlan.createSetBuilder(range, matches);
+        goal == Goal.HITS || !aggregates ? null : matchPlan.createSetBuilder(range, matches);
     long countBefore = matchCount;
     int collectedCount = 0;
     for (int batchSize = FIRST_BATCH_SIZE;
@@ -476,7 +478,7 @@ final class ShardSearch {
   /** Returns whether later batches of the segment may still contain hits. */
   private boolean collectHits(HitPlan.SegmentCollector hits, int count, boolean isSorted)
       throws IOException {
-    boolean isInHitOrder = isSorted && canSkipHits();
+    boolean isInHitOrder = isSorted && plan.canSkipHits();
     if (isInHitOrder && queue.getThreshold() == null) {
       hits.prefetchValues(docs, count, queue);
     }

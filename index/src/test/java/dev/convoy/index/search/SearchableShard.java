@@ -40,7 +40,7 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
   private static final SearchResources RESOURCES = SearchResources.createUnlimited();
   static final long NOW_MILLIS = Instant.parse("2027-01-04T12:00:00Z").toEpochMilli();
 
-  private static final IndexInfo INDEX =
+  static final IndexInfo INDEX =
       IndexInfo.newBuilder()
           .setUuid(1)
           .setName("events")
@@ -113,14 +113,17 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
       for (List<SearchableShard> shards : nodes) {
         results.add(searchNode(shards, request, budget));
       }
-      PartialResult result = PartialResult.merge(request, results);
-      var output = new JsonOutput(1);
-      output.getGenerator().writeStartObject();
-      result.renderHits(output, request, false);
-      result.renderAggregations(output, request, budget, false);
-      output.getGenerator().writeEndObject();
-      return Json.MAPPER.readTree(output.finish().toByteArray());
+      return renderResult(request, PartialResult.merge(request, results), budget);
     }
+  }
+
+  static JsonNode renderResult(SearchRequest request, PartialResult result, SearchBudget budget) {
+    var output = new JsonOutput(1);
+    output.getGenerator().writeStartObject();
+    result.renderHits(output, request, false);
+    result.renderAggregations(output, request, budget, false);
+    output.getGenerator().writeEndObject();
+    return Json.MAPPER.readTree(output.finish().toByteArray());
   }
 
   static SearchBudget createBudget() {

@@ -2,6 +2,7 @@ package dev.convoy.server.runtime;
 
 import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.segment.encoding.PagePool;
+import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.format.Capability;
@@ -55,7 +56,10 @@ public final class HeapBudgets {
   /** The verified copies of their blocks. */
   public final long verifiedCacheBytes;
 
+  /** Results, counts, merged terms and hashes that searches reuse. */
   public final long searchCacheBytes;
+
+  public final SearchCache searchCache;
 
   /** The decoded blocks of sealed segments. */
   public final long blockCacheBytes;
@@ -131,14 +135,17 @@ public final class HeapBudgets {
     termBufferBytes = Math.min(128 << 20, percent / 2);
     loadedSegmentBytes = 3 * percent - termBufferBytes;
     verifiedCacheBytes = percent;
-    searchCacheBytes = percent;
+    // From 1 GiB on, the cache grows at the expense of the fixed part of the requests' share.
+    long movedCacheBytes = Math.clamp((heapBytes - (1 << 30)) / 32, 0, BASE_HEAP_BYTES / 3);
+    searchCacheBytes = percent + movedCacheBytes;
+    searchCache = new SearchCache(searchCacheBytes);
     storeTransferBytes = Math.min(192 << 20, 6 * percent);
     maxDocumentBytes = heapBytes / 256;
     largeMergePageCount = Math.clamp(heapBytes >> 30, 1, 64);
 
     overflowResponses = new MemoryBudget("overflow_responses", percent);
     preparedWrites = new MemoryBudget("prepared_writes", 5 * percent);
-    long requestBytes = 20 * percent + Math.min(BASE_HEAP_BYTES / 3, 8 * percent);
+    long requestBytes = 20 * percent + Math.min(BASE_HEAP_BYTES / 3, 8 * percent) - movedCacheBytes;
     requests = new MemoryBudget("requests", requestBytes);
     writes = requests.createChild("writes", requestBytes * 11 / 14);
     writeBodies = writes.createChild("write_bodies", 12 * percent);
@@ -167,12 +174,15 @@ public final class HeapBudgets {
 
   /** Returns the limits for this node's engines. Each call starts a separate account. */
   public EngineResources createEngineResources(Predicate<Capability> isActive) {
-    return new EngineResources(
-        loadedSegmentBytes,
-        segmentWriterBytes,
-        dictionaries,
-        new WriteLimits(maxDocumentBytes),
-        isActive);
+    var resources =
+        new EngineResources(
+            loadedSegmentBytes,
+            segmentWriterBytes,
+            dictionaries,
+            new WriteLimits(maxDocumentBytes),
+            isActive);
+    resources.setErasureListener(searchCache::removeShard);
+    return resources;
   }
 
   public long getTotalBytes() {
@@ -196,6 +206,7 @@ public final class HeapBudgets {
   }
 
   public void registerMetrics(MonitorRegistry monitor) {
+    monitor.addGauge("convoy.search.cache.bytes", searchCache::getUsedBytes);
     monitor.addGauge("convoy.catalog.limit.bytes", () -> catalogBytes);
     monitor.addGauge("convoy.page.pool.bytes", PagePool::getUsedBytes);
     for (MemoryBudget budget :

@@ -66,10 +66,15 @@ public record RankBitmap(IntToLongFunction longReader, int offset, int wordCount
    */
   public int locateBits(int[] bits, int count, int[] indexes, int[] ranks) {
     int setCount = 0;
-    for (int i = 0; i < count; i++) {
-      indexes[setCount] = i;
-      ranks[setCount] = getRank(bits[i]);
-      setCount += (int) (getWord(bits[i] >>> 6) >>> bits[i]) & 1;
+    for (int i = 0; i < count; ) {
+      int wordIndex = bits[i] >>> 6;
+      long word = getWord(wordIndex);
+      int wordRank = getRank(wordIndex << 6);
+      do {
+        indexes[setCount] = i;
+        ranks[setCount] = wordRank + Long.bitCount(word & ((1L << bits[i]) - 1));
+        setCount += (int) (word >>> bits[i]) & 1;
+      } while (++i < count && bits[i] >>> 6 == wordIndex);
     }
     return setCount;
   }

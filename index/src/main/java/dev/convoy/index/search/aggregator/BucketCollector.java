@@ -72,6 +72,11 @@ final class BucketCollector implements Aggregator.SegmentCollector {
     if (count == 0) {
       return;
     }
+    if (table instanceof ListedBucketTable list) {
+      list.addDocuments(
+          selectParents(batch, count), batch.getCommonBucket(), keys.getKeys(), count);
+      return;
+    }
     if (keys.isCommon() && batch.getCommonBucket() != DocumentBatch.MIXED) {
       collectCommonKey(batch);
       return;

@@ -52,7 +52,7 @@ public final class BucketPlan implements Aggregator.Factory {
   @Override
   public Aggregator createAggregator(Aggregator.Scope scope) {
     SearchBudget budget = scope.budget();
-    boolean isDense = isDense(scope.bucketCount(), scope.documentCount());
+
     int bucketCount = countBuckets(scope.bucketCount(), scope.documentCount());
     IntFunction<Aggregator.@Nullable Scope> scopes =
         index -> {
@@ -63,12 +63,7 @@ public final class BucketPlan implements Aggregator.Factory {
               : null;
         };
     return new BucketAggregator(
-        this,
-        isDense
-            ? new DenseBucketTable(scope.bucketCount(), keys.getMinKey(), keyCount, budget)
-            : new HashedBucketTable(budget),
-        new Siblings(children, scopes, budget),
-        budget);
+        this, createTable(scope), new Siblings(children, scopes, budget), budget);
   }
 
   @Override
@@ -89,6 +84,23 @@ public final class BucketPlan implements Aggregator.Factory {
   /** Returns how many documents one pass may give to children that grow with their documents. */
   long getMaxPassDocumentCount() {
     return shard.getBudget().getLimitBytes() / MAX_HEAP_DIVISOR / DOCUMENT_BYTES;
+  }
+
+  private BucketTable createTable(Aggregator.Scope scope) {
+    if (isDense(scope.bucketCount(), scope.documentCount())) {
+      return new DenseBucketTable(scope.bucketCount(), keys.getMinKey(), keyCount, scope.budget());
+    }
+    // With few keys, pairs repeat so often that a hash table is smaller.
+    boolean lists =
+        children.isEmpty()
+            && !scope.providesMetrics()
+            && selection.emptyKeys().length == 0
+            && keyCount >= MIN_DENSE_SIZE
+            && isDense(1, scope.documentCount())
+            && scope.documentCount() <= getMaxPassDocumentCount();
+    return lists
+        ? new ListedBucketTable(keys.getMinKey(), keyCount, scope.budget())
+        : new HashedBucketTable(scope.budget());
   }
 
   private boolean providesMetrics(Aggregator.Factory child) {

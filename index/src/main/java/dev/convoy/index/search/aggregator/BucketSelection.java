@@ -3,6 +3,7 @@ package dev.convoy.index.search.aggregator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.IntroSelector;
@@ -47,6 +48,10 @@ public record BucketSelection(
     Criterion first = order.getFirst();
     if (!first.isKey && first.metric == null && first.isDescending) {
       count = retainLargest(buckets, table.counts);
+      if (order.size() == 1 && keys.hasOrderedKeys()) {
+        selectSmallestKeys(buckets, count, table);
+        return;
+      }
     }
     // A metric can take long to compute, so each is computed once.
     double[][] metrics = new double[order.size()][];
@@ -106,6 +111,38 @@ public record BucketSelection(
       }
     }
     return count;
+  }
+
+  /**
+   * Of the first {@code count} buckets, only those with the smallest count compete, by their keys.
+   */
+  private void selectSmallestKeys(int[] buckets, int count, BucketTable table) {
+    int threshold = Integer.MAX_VALUE;
+    for (int i = 0; i < count; i++) {
+      threshold = Math.min(threshold, table.counts[buckets[i]]);
+    }
+    int minCount = threshold;
+    int largerCount = moveToFront(buckets, 0, count, bucket -> table.counts[bucket] > minCount);
+    // The heap keeps its largest elements, so it gets the complements of the keys.
+    var heap = new LongHeap(maxCount - largerCount);
+    for (int i = largerCount; i < count; i++) {
+      heap.insertWithOverflow(~table.getKey(buckets[i]));
+    }
+    long maxKey = ~heap.top();
+    var _ = moveToFront(buckets, largerCount, count, bucket -> table.getKey(bucket) <= maxKey);
+  }
+
+  /** Moves the selected buckets of a range to its start, and returns where they end. */
+  private static int moveToFront(int[] buckets, int from, int to, IntPredicate isSelected) {
+    int end = from;
+    for (int i = from; i < to; i++) {
+      int bucket = buckets[i];
+      if (isSelected.test(bucket)) {
+        buckets[i] = buckets[end];
+        buckets[end++] = bucket;
+      }
+    }
+    return end;
   }
 
   private void selectFirst(int[] elements, IntBinaryOperator comparator) {

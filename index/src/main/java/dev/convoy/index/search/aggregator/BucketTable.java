@@ -5,7 +5,7 @@ import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the pairs of a parent bucket and a key, and counts the documents of each. */
-abstract sealed class BucketTable permits DenseBucketTable, HashedBucketTable {
+abstract sealed class BucketTable permits DenseBucketTable, HashedBucketTable, ListedBucketTable {
   /** The document count of each bucket below {@link #getSize}. */
   int[] counts = IntsRef.EMPTY_INTS;
 

@@ -34,6 +34,11 @@ public interface KeySource {
     return Long.compare(left, right);
   }
 
+  /** Returns true only if {@link #compareKeys} is the numeric order. */
+  default boolean hasOrderedKeys() {
+    return false;
+  }
+
   /**
    * Passes each key and its document count in a whole segment, or returns false and does nothing.
    */

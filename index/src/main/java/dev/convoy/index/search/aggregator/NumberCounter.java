@@ -3,14 +3,17 @@ package dev.convoy.index.search.aggregator;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
 import java.util.Arrays;
-import java.util.BitSet;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.LongsRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the numbers of one bucket for a {@link Distribution}.
  *
  * <p>It starts with a hash table. Once the numbers prove that the result drops at least some bits,
- * the remaining bits index an array over their range, which needs no hashing or probing.
+ * the remaining bits index an array over their range, which needs no hashing or probing. If the
+ * first numbers are nearly all distinct, the sample for that proof is only listed.
  */
 final class NumberCounter {
   /**
@@ -19,6 +22,8 @@ final class NumberCounter {
   private static final int MAX_TABLE_SIZE = Distribution.CAPACITY * 3 / 2;
 
   private static final int CELL_BITS = 15;
+
+  private static final int FIRST_SAMPLE_SIZE = 256;
 
   private final SearchBudget budget;
   private final Distribution result = new Distribution();
@@ -30,6 +35,12 @@ final class NumberCounter {
   private long[] slots = new long[2 * 8];
 
   private int size;
+  private long tableAddCount;
+
+  /** Numbers that are not counted yet. Null unless it is being filled. */
+  private long @Nullable [] sample;
+
+  private int sampleSize;
 
   /** The counts of the keys from {@code firstCell << cellShift} on. */
   private int[] cells = IntsRef.EMPTY_INTS;
@@ -46,13 +57,19 @@ final class NumberCounter {
     long cell = (bits >> cellShift) - firstCell;
     if (Long.compareUnsigned(cell, cells.length) < 0) {
       cells[(int) cell]++;
+    } else if (sample != null) {
+      addToSample(sample, bits);
     } else {
       addToTable(bits & (-1L << shift));
+      if (++tableAddCount == FIRST_SAMPLE_SIZE && size > FIRST_SAMPLE_SIZE * 15 / 16) {
+        sample = growSample(LongsRef.EMPTY_LONGS, FIRST_SAMPLE_SIZE);
+      }
     }
   }
 
   /** Returns the counts so far. */
   Distribution getResult() {
+    countSample();
     flushTable();
     if (cells.length > 0) {
       long[] keys = new long[cells.length];
@@ -69,12 +86,35 @@ final class NumberCounter {
     return result;
   }
 
+  private void addToSample(long[] numbers, long bits) {
+    numbers[sampleSize++] = bits;
+    if (sampleSize == MAX_TABLE_SIZE) {
+      var _ = tryMoveToCells(numbers);
+      countSample();
+    } else if (sampleSize == numbers.length) {
+      sample = growSample(numbers, Math.min(4 * sampleSize, MAX_TABLE_SIZE));
+    }
+  }
+
+  private long[] growSample(long[] numbers, int length) {
+    budget.reserveBytes((long) Long.BYTES * (length - numbers.length));
+    return Arrays.copyOf(numbers, length);
+  }
+
+  private void countSample() {
+    long[] numbers = sample;
+    sample = null;
+    for (int i = 0; numbers != null && i < sampleSize; i++) {
+      addBits(numbers[i]);
+    }
+  }
+
   private void addToTable(long key) {
     int slot = findSlot(key);
     if (slots[slot + 1]++ == 0) {
       slots[slot] = key;
       if (++size == MAX_TABLE_SIZE) {
-        if (cells.length > 0 || !tryMoveToCells()) {
+        if (cells.length > 0 || !tryMoveToCells(listTableKeys())) {
           flushTable();
         }
       } else if (4 * size > slots.length) {
@@ -122,8 +162,7 @@ final class NumberCounter {
    * Creates cells for the range of the positive keys, if more keys than the capacity stay distinct
    * with cells of half their width. The result then drops at least the cells' bits.
    */
-  private boolean tryMoveToCells() {
-    long[] keys = listTableKeys();
+  private boolean tryMoveToCells(long[] keys) {
     long minimum = Long.MAX_VALUE;
     long maximum = 0;
     for (long key : keys) {
@@ -135,7 +174,7 @@ final class NumberCounter {
     }
     int newShift =
         Math.max(1, Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) - CELL_BITS);
-    var used = new BitSet();
+    var used = new FixedBitSet((2 << CELL_BITS) + 2);
     for (long key : keys) {
       if (key > 0) {
         used.set((int) ((key >> (newShift - 1)) - (minimum >> (newShift - 1))));
@@ -154,8 +193,9 @@ final class NumberCounter {
     size = 0;
     shift = cellShift;
     for (int index = 0; index < previous.length; index += 2) {
-      if (previous[index + 1] != 0 && previous[index] > 0) {
-        cells[(int) ((previous[index] >> cellShift) - firstCell)] += (int) previous[index + 1];
+      long cell = (previous[index] >> cellShift) - firstCell;
+      if (previous[index + 1] != 0 && cell >= 0 && cell < cellCount) {
+        cells[(int) cell] += (int) previous[index + 1];
       } else if (previous[index + 1] != 0) {
         long key = previous[index] & (-1L << shift);
         addToTable(key);

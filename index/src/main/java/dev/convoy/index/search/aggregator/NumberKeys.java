@@ -41,6 +41,11 @@ record NumberKeys(ValueSource source, ValueSource.Bounds bounds) implements KeyS
   }
 
   @Override
+  public boolean hasOrderedKeys() {
+    return true;
+  }
+
+  @Override
   public void writeKey(long key, ByteWriter output) {
     Values.write(output, Values.decodeKey(source.type(), key));
   }

@@ -284,9 +284,8 @@ public final class StatisticsAggregator implements Aggregator {
     FixedPoint units = plan.units;
     if (units == null || units.splitNumbers(numbers, count, highs, lows)) {
       for (int i = 0; i < count; i++) {
-        double remainder = units == null ? numbers[i] : units.getRemainder(numbers[i]);
-        if (remainder != 0) {
-          getRemainder(buckets.applyAsInt(i)).add(remainder);
+        if (numbers[i] != 0) {
+          getRemainder(buckets.applyAsInt(i)).add(numbers[i]);
         }
       }
     }

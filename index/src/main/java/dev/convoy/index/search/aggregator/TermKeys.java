@@ -197,6 +197,11 @@ final class TermKeys implements KeySource {
   }
 
   @Override
+  public boolean hasOrderedKeys() {
+    return baseCount == 0 || extraTerms.isEmpty();
+  }
+
+  @Override
   public int compareKeys(long left, long right) {
     // The two terms have different readers, so both stay valid.
     return (left < baseCount) == (right < baseCount)

@@ -4,6 +4,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.model.ShardId;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,12 +16,13 @@ import org.jspecify.annotations.Nullable;
  * everything that its value depends on, so no entry becomes wrong. Thread-safe.
  */
 public final class SearchCache {
-  private static final int ENTRY_OVERHEAD_BYTES = 192;
+  private static final int ENTRY_OVERHEAD_BYTES = 320;
 
   /** Bounds how long an entry outlives {@link #removeShard} if a running search adds it later. */
-  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(30);
+  private static final Duration MAX_AGE = Duration.ofHours(1);
 
   private final Cache<Key, Entry> entries;
+  private final Map<ShardId, Set<Key>> keysByShard = new ConcurrentHashMap<>();
   private final long maxEntryBytes;
 
   private record Key(ShardId shardId, Object name) {}
@@ -28,9 +34,10 @@ public final class SearchCache {
     entries =
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .expireAfterAccess(MAX_IDLE_TIME)
+            .expireAfterWrite(MAX_AGE)
             .maximumWeight(heapBytes)
             .<Key, Entry>weigher((_, entry) -> entry.heapBytes)
+            .<Key, Entry>evictionListener((key, _, _) -> unregisterKey(Objects.requireNonNull(key)))
             .build();
   }
 
@@ -47,17 +54,41 @@ public final class SearchCache {
   /** {@code heapBytes} covers {@code name} and {@code value}. Neither may reference a segment. */
   public void putValue(ShardId shardId, Object name, Object value, long heapBytes) {
     if (heapBytes <= maxEntryBytes) {
-      entries.put(new Key(shardId, name), new Entry(value, ENTRY_OVERHEAD_BYTES + (int) heapBytes));
+      var entry = new Entry(value, ENTRY_OVERHEAD_BYTES + (int) heapBytes);
+      // Like the eviction listener, this runs under the key's lock.
+      entries
+          .asMap()
+          .compute(
+              new Key(shardId, name),
+              (key, _) -> {
+                registerKey(key);
+                return entry;
+              });
     }
   }
 
   /** Drops the entries of a shard, which may hold values of erased documents. */
   public void removeShard(ShardId shardId) {
-    entries.asMap().keySet().removeIf(key -> key.shardId.equals(shardId));
+    entries.invalidateAll(Objects.requireNonNullElse(keysByShard.remove(shardId), Set.of()));
   }
 
   public long getUsedBytes() {
     entries.cleanUp();
     return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  private void registerKey(Key key) {
+    keysByShard.compute(
+        key.shardId,
+        (_, keys) -> {
+          Set<Key> updated = keys == null ? new HashSet<>(2) : keys;
+          updated.add(key);
+          return updated;
+        });
+  }
+
+  private void unregisterKey(Key key) {
+    keysByShard.computeIfPresent(
+        key.shardId, (_, keys) -> keys.remove(key) && keys.isEmpty() ? null : keys);
   }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -68,6 +69,11 @@ public final class MatchPlan {
             || (filter.children().size() == 1
                 && filter.children().getFirst() instanceof Filter.AnyTerm);
     return isTrivial || !isSimple() ? null : filter;
+  }
+
+  /** Like {@link #getFilterKey}, for any plan. Equal keys also mean equal scores. */
+  public Object getResultKey() {
+    return List.of(filter, needsScores ? query.remainder() : Optional.ofNullable(constantScore));
   }
 
   /** Returns the heap of {@link #getFilterKey}. */

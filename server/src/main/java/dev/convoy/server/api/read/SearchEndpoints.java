@@ -66,7 +66,7 @@ record SearchEndpoints(SearchService searches, ScrollService scrolls, SearchWarm
     if (body.has("pit")) {
       return searchPointInTime(request, body, extraProperties);
     }
-    SearchRequest search = SearchRequest.parse(body, System.currentTimeMillis(), null);
+    SearchRequest search = parseSearch(request, body);
     return searches.searchTarget(
         request,
         search,
@@ -83,7 +83,7 @@ record SearchEndpoints(SearchService searches, ScrollService scrolls, SearchWarm
     }
     Options pit = Options.parse("pit", body.remove("pit"), "id", "keep_alive");
     SearchParameters.addTieBreaker(body, pit.getString("id"));
-    SearchRequest search = SearchRequest.parse(body, System.currentTimeMillis(), null);
+    SearchRequest search = parseSearch(request, body);
     Map<String, Object> properties = new HashMap<>(extraProperties);
     properties.put("pit_id", pit.getString("id"));
     var target =
@@ -100,6 +100,11 @@ record SearchEndpoints(SearchService searches, ScrollService scrolls, SearchWarm
                     target,
                     resolved,
                     read -> SearchService.renderResponse(request, search, read, properties)));
+  }
+
+  private static SearchRequest parseSearch(RestRequest request, ObjectNode body) {
+    return SearchRequest.parse(body, System.currentTimeMillis(), null)
+        .withCache(request.getBoolean("request_cache", true));
   }
 
   private CompletableFuture<RestResponse> count(RestRequest request) {

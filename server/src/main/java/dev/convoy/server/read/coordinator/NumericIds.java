@@ -2,7 +2,6 @@ package dev.convoy.server.read.coordinator;
 
 import dev.convoy.model.Json;
 import dev.convoy.server.http.RestRequest;
-import java.util.List;
 import java.util.Set;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -16,8 +15,8 @@ import tools.jackson.databind.node.ObjectNode;
  * holds a number's value, in which the ids 7.10 and 7.1 are the same.
  */
 public final class NumericIds {
-  private static final List<String> TEXT_KEYS =
-      List.of("ids", "_id", "prefix", "wildcard", "query_string");
+  private static final Set<String> TEXT_KEYS =
+      Set.of("ids", "_id", "prefix", "wildcard", "query_string");
 
   /** Below these, {@code prefix} or {@code wildcard} is the name of a field. */
   private static final Set<String> FIELD_QUERIES =
@@ -41,7 +40,7 @@ public final class NumericIds {
 
   /** Replaces such numbers in {@code tree}, which was parsed from the given range, by strings. */
   public static ObjectNode restoreText(ObjectNode tree, byte[] json, int offset, int length) {
-    if (TEXT_KEYS.stream().allMatch(key -> tree.findValue(key) == null)) {
+    if (!hasTextKey(tree)) {
       return tree;
     }
     try (JsonParser parser = Json.MAPPER.createParser(json, offset, length)) {
@@ -56,6 +55,20 @@ public final class NumericIds {
       }
     }
     return tree;
+  }
+
+  private static boolean hasTextKey(JsonNode node) {
+    for (String key : node.propertyNames()) {
+      if (TEXT_KEYS.contains(key)) {
+        return true;
+      }
+    }
+    for (JsonNode child : node) {
+      if (child.isContainer() && hasTextKey(child)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isId(TokenStreamContext context) {

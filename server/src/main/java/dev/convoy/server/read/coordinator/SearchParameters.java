@@ -29,7 +29,7 @@ public final class SearchParameters {
   public static final Set<String> QUERY_PARAMETERS =
       Route.addParameters(TARGET_PARAMETERS, QUERY_STRING_PARAMETERS.toArray(String[]::new));
 
-  /** The last five tune Elasticsearch's execution and never change a result. */
+  /** The last four tune Elasticsearch's execution and never change a result. */
   public static final Set<String> RESPONSE_PARAMETERS =
       Set.of(
           "typed_keys",

@@ -1,7 +1,6 @@
 package dev.convoy.server.read.local;
 
 import dev.convoy.index.search.common.SearchBudget;
-import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.server.runtime.CoarseTimer;
@@ -68,7 +67,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     resources =
         new SearchResources(
             budgets.searches,
-            new SearchCache(budgets.searchCacheBytes),
+            budgets.searchCache,
             new SliceThreads(
                 NodeExecutors.CORE_COUNT,
                 scheduler,

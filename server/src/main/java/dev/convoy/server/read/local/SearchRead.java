@@ -80,14 +80,13 @@ public record SearchRead(SearchRequest request) implements ShardRead<PartialResu
   public PartialResult execute(ShardBatches shards, SearchBudget budget) {
     try (SearchBudget checkedBudget = budget.createChild(new RetiredTailCheck(shards, budget))) {
       var execution = new SearchExecution(request, checkedBudget);
-      int searchedCount = 0;
       for (int position = 0; ; ) {
+        List<SearchExecution.Shard> opened = new ArrayList<>(shards.getBatch().size() - position);
         while (position < shards.getBatch().size()) {
           OpenShard shard = shards.getBatch().get(position++);
-          execution.searchShard(shard.index(), shard.getSnapshot());
-          budget.checkProjection(
-              execution.getAggregationBytes(), ++searchedCount, shards.getTargetCount());
+          opened.add(new SearchExecution.Shard(shard.index(), shard.getSnapshot()));
         }
+        execution.searchShards(opened, shards.getTargetCount());
         shards.resumeDeferredShards(execution);
         if (shards.isLastBatch()) {
           break;

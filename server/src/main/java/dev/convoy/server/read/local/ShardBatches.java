@@ -4,7 +4,6 @@ import dev.convoy.index.search.SearchExecution;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.Freshness;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -87,13 +86,18 @@ final class ShardBatches implements AutoCloseable {
     return true;
   }
 
-  /** Continues after the last batch with the deferred shard that {@code execution} needs next. */
+  /** Continues after the last batch with the deferred shards that {@code execution} needs next. */
   void resumeDeferredShards(SearchExecution execution) {
     if (isLastBatch() && deferredShards != null) {
       opensDeferredShards = true;
       mayDefer = false;
-      ShardTarget next = deferredShards.pollTarget(execution);
-      targets = next == null ? Collections.emptyIterator() : List.of(next).iterator();
+      List<ShardTarget> needed = new ArrayList<>(1);
+      for (ShardTarget next = deferredShards.pollTarget(execution);
+          next != null;
+          next = execution.needsAllShards() ? deferredShards.pollTarget(execution) : null) {
+        needed.add(next);
+      }
+      targets = needed.iterator();
     }
   }
 

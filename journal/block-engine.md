@@ -1,0 +1,54 @@
+# Bit sets, flat aggregations, slices and the result cache
+
+## Problem
+
+Convoy was tuned for lookups. On 46 ordinary shapes, a review of 43a9ebe2 measured 0.42 times OpenSearch 3.5's speed unsealed and 0.53 times sealed
+(six cores of a busy 2.1 GHz Xeon). `terms: host > avg` reads 4 bytes per document, which is about 6 ns with verification and decoding there, and took 114 ns.
+Instructions were the limit, not memory:
+
+| Shape and ratio | Cause, by share of samples |
+|---|---|
+| Range or term, 0.02 | `should` and `must_not` used Lucene's iterators per document |
+| `terms: service`, `date: hourly`, 0.04 | They scanned, although document frequencies and block bounds give the counts |
+| Keyword sort, 0.03-0.06 | One collector call per match |
+| `terms: path > sum`, 0.10 | A string and a bucket object per term and segment: 73% |
+| Distinct values, 0.13-0.30 | Each request merged all dictionaries: 63% |
+
+The review's prototypes gained, each by itself on the shapes that it targets: flat aggregations 4.6-4.8 times, a result cache 3.1-4.0, bit-set filters 5.2-5.4,
+filtering hits by the queue's threshold up to 2.7, three threads per aggregation 1.8, and block decoding alone only 1.0-1.2.
+
+## Design
+
+**Matching.** A compiled query becomes a `Filter` tree once per mapping. A conjunction whose cheapest clause has fewer than a fifth of the documents still
+filters a list of candidates, so lookups take the path that they took before. Anything denser works on windows of 1,024 to 16,384 bits, and chooses
+between a clause's bits and its filter in each window.
+
+**Matches are recorded** as a range, a list or a bit set, at most one bit per document. Aggregations then know their input's size before they allocate, can read it
+several times, and can split it among threads. Evaluating the query in each pass would repeat phrases and wildcards.
+
+**A bucket is an integer.** `parent * keyCount + key` indexes an array if that has few slots per document, and a hash table does otherwise. The prototype had flat forms
+for common cases and fell back to bucket objects for arrays, `missing`, `min_doc_count: 0` and most orders. Two engines would have doubled every new aggregation, so
+all cases run on batches, and the objects survive only as the tests' `ReferenceAggregator`. The wire format is unchanged.
+
+**Deferred children.** Below a `terms` that drops buckets, sub-aggregations run in a second pass over the kept ones. If their state grows with the documents, the
+pass takes as many buckets as fit a quarter of the search budget, and keeps only their serialized results. That is why nested `terms` no longer get 429.
+
+**Keys of terms.**
+
+| Option | Why not |
+|---|---|
+| An ordinal map per set of segments, as in the prototype | It took 0.6 s, again after each flush, and in every request while a tail had documents |
+| The same map for old segments, and lookups of other terms in those segments | A merge invalidates it, and a new term costs a lookup per segment |
+| One growing hash table per field | Shared mutable state, and ids that are not in term order |
+| **A sorted copy of the terms, and a per-search merge of the other terms that the matches use** | Chosen. It stays valid through flushes and merges, and is replaced once searches have spent half the cost of a rebuild |
+
+**Exact sums** split each double into two integer multiples of powers of two, chosen from the column's bounds, and add those as longs. Bits below both go to the former
+exact accumulator. Summing a segment's decimal codes would be faster, but their scale differs by segment, so the answer would depend on the layout.
+
+**Percentiles** count in an array over the high bits, but only after a sample has proved that the result drops the lower ones. The prototype guessed, and needed a second pass when it was wrong.
+
+**Slices** start only on cores that are idle by two measures: running searches, and the process's other CPU time over 200 ms. They take parts of 32,768 matches, or whole
+shards, from a shared counter, and the searching thread never waits for one that has not started.
+
+**The result cache** keys on the `Filter` tree, in which dates are resolved, and on the time range clipped to the shard. Keying on the JSON without the range would
+have to find that clause a second time, and would be wrong for `now` elsewhere in the query.
