@@ -38,6 +38,7 @@ The [manual](../README.md#manual) describes today's.
 | Entry | Subject |
 |---|---|
 | [region-failover](region-failover.md) | Electing a region |
+| [frozen-generations](frozen-generations.md) | Failovers and boots that skip unchanged generations |
 | [forgetful-clusters](forgetful-clusters.md) | Leadership when a whole cluster can be restored |
 | [merge-by-origin](merge-by-origin.md) | Merging tails by origin |
 | [tail-recovery](tail-recovery.md) | The design that it replaced |

@@ -1,5 +1,8 @@
 package dev.convoy.model;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.freeze.IndexTable;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DetachedIndex;
@@ -10,7 +13,11 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.StreamInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -26,8 +33,7 @@ public record ClusterState(
     long version,
     ClusterInfo cluster,
     PSortedMap<String, NodeInfo> nodes,
-    PSortedMap<Long, IndexInfo> indices,
-    PSortedMap<String, IndexInfo> indicesByName,
+    IndexTable indexTable,
     PSortedMap<String, StreamInfo> streams,
     PSortedMap<ShardId, ShardPlacement> shards,
     PSortedMap<String, Resource> resources,
@@ -41,8 +47,7 @@ public record ClusterState(
           0,
           ClusterInfo.getDefaultInstance(),
           TreePMap.empty(),
-          TreePMap.empty(),
-          TreePMap.empty(),
+          IndexTable.EMPTY,
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
@@ -51,31 +56,45 @@ public record ClusterState(
           TreePMap.empty(),
           CatalogSize.EMPTY);
 
+  /** Returns every index by UUID, in that order. A frozen one has the role of this cluster. */
+  public Map<Long, IndexInfo> indices() {
+    return indexTable.getByUuid();
+  }
+
+  /** Returns the {@link #isVisible visible} ones of {@link #indices}, ordered by name. */
+  public SortedMap<String, IndexInfo> indicesByName() {
+    return indexTable.getByName();
+  }
+
+  /**
+   * Returns {@link #indices} without the {@link FrozenLogs frozen} ones. Those are visible
+   * generations of the shared catalog that are not paused, and await no merge or deletion.
+   */
+  public SortedMap<Long, IndexInfo> unfrozenIndices() {
+    return indexTable.getUnfrozen();
+  }
+
+  /** Returns the placements of {@link #unfrozenIndices}, in the order of {@link #shards}. */
+  public List<ShardPlacement> listUnfrozenShards() {
+    return listShards(unfrozenIndices().values());
+  }
+
   /** Applies removals, then insertions. The caller checks the delta's base version. */
   public ClusterState apply(MetadataDelta delta) {
-    PSortedMap<String, IndexInfo> byName = indicesByName;
-    for (long uuid : delta.getRemovedIndicesList()) {
-      IndexInfo removed = indices.get(uuid);
-      byName = removed == null || !isVisible(removed) ? byName : byName.minus(removed.getName());
-    }
-    for (IndexInfo index : delta.getIndicesList()) {
-      IndexInfo previous = indices.get(index.getUuid());
-      if (previous != null
-          && isVisible(previous)
-          && !(isVisible(index) && previous.getName().equals(index.getName()))) {
-        byName = byName.minus(previous.getName());
-      }
-    }
     CatalogSize size = catalogSize;
-    PSortedMap<Long, IndexInfo> newIndices = indices;
+    Map<Long, @Nullable IndexInfo> replaced = new HashMap<>();
     for (long uuid : delta.getRemovedIndicesList()) {
-      size = size.countIndex(newIndices.get(uuid), -1);
-      newIndices = newIndices.minus(uuid);
+      size = size.countIndex(replaced.containsKey(uuid) ? null : indices().get(uuid), -1);
+      replaced.put(uuid, null);
     }
     for (IndexInfo index : delta.getIndicesList()) {
-      size = size.countIndex(index, 1).countIndex(newIndices.get(index.getUuid()), -1);
-      newIndices = newIndices.plus(index.getUuid(), index);
+      size =
+          size.countIndex(index, 1)
+              .countIndex(
+                  replaced.getOrDefault(index.getUuid(), indices().get(index.getUuid())), -1);
+      replaced.put(index.getUuid(), index);
     }
+    ClusterInfo newCluster = delta.hasCluster() ? delta.getCluster() : cluster;
     PSortedMap<String, Resource> newResources = resources;
     for (Resource removed : delta.getRemovedResourcesList()) {
       String key = formatResourceKey(removed);
@@ -89,14 +108,12 @@ public record ClusterState(
     }
     return new ClusterState(
         delta.getVersion(),
-        delta.hasCluster() ? delta.getCluster() : cluster,
+        newCluster,
         update(nodes, delta.getRemovedNodesList(), delta.getNodesList(), NodeInfo::getName),
-        newIndices,
-        update(
-            byName,
-            List.of(),
-            delta.getIndicesList().stream().filter(ClusterState::isVisible).toList(),
-            IndexInfo::getName),
+        indexTable.apply(
+            delta.getRemovedIndicesList(),
+            delta.getIndicesList(),
+            newCluster.getFailover().getFrozenFollow()),
         update(streams, delta.getRemovedStreamsList(), delta.getStreamsList(), StreamInfo::getName),
         update(
             shards,
@@ -121,13 +138,55 @@ public record ClusterState(
 
   /** Returns the delta that turns {@link #EMPTY} into this state. */
   public MetadataDelta toSnapshot() {
+    return toSnapshot(indices().values(), shards.values());
+  }
+
+  /** As {@link #toSnapshot()}, with only the indices {@code uuids} and their shards. */
+  public MetadataDelta toSnapshot(List<Long> uuids) {
+    List<IndexInfo> selected =
+        uuids.stream().map(uuid -> requireNonNull(indices().get(uuid))).toList();
+    return toSnapshot(selected, listShards(selected));
+  }
+
+  /** Returns a state that holds nothing but this one's indices, without {@code removedUuids}. */
+  public ClusterState retainOnlyIndices(List<Long> removedUuids) {
+    return new ClusterState(
+            0,
+            cluster,
+            EMPTY.nodes,
+            indexTable,
+            EMPTY.streams,
+            EMPTY.shards,
+            EMPTY.resources,
+            EMPTY.changes,
+            EMPTY.detachedIndices,
+            EMPTY.repositories,
+            catalogSize)
+        .apply(MetadataDelta.newBuilder().addAllRemovedIndices(removedUuids).build());
+  }
+
+  private List<ShardPlacement> listShards(Collection<IndexInfo> selected) {
+    List<ShardPlacement> placements = new ArrayList<>();
+    for (IndexInfo index : selected) {
+      for (int shard = 0; shard < index.getShardCount(); shard++) {
+        ShardPlacement placement = shards.get(new ShardId(index.getUuid(), shard));
+        if (placement != null) {
+          placements.add(placement);
+        }
+      }
+    }
+    return placements;
+  }
+
+  private MetadataDelta toSnapshot(
+      Collection<IndexInfo> selectedIndices, Collection<ShardPlacement> selectedShards) {
     return MetadataDelta.newBuilder()
         .setVersion(version)
         .setCluster(cluster)
         .addAllNodes(nodes.values())
-        .addAllIndices(indices.values())
+        .addAllIndices(selectedIndices)
         .addAllStreams(streams.values())
-        .addAllShards(shards.values())
+        .addAllShards(selectedShards)
         .addAllResources(resources.values())
         .addAllChanges(changes.values())
         .addAllDetachedIndices(detachedIndices.values())
@@ -137,13 +196,13 @@ public record ClusterState(
 
   /** Returns index {@code uuid}, or null if it is absent or {@link #isDeleted deleted}. */
   public @Nullable IndexInfo findIndex(long uuid) {
-    IndexInfo index = indices.get(uuid);
+    IndexInfo index = indices().get(uuid);
     return index == null || isDeleted(index) ? null : index;
   }
 
-  /** Scans all indices for the {@link #isDeleted deleted} ones. */
+  /** Scans the unfrozen indices for the {@link #isDeleted deleted} ones. */
   public List<IndexInfo> listDeletedIndices() {
-    return indices.values().stream().filter(ClusterState::isDeleted).toList();
+    return unfrozenIndices().values().stream().filter(ClusterState::isDeleted).toList();
   }
 
   /** Returns this state without the {@link #isDeleted deleted} indices and their shards. */
@@ -199,7 +258,7 @@ public record ClusterState(
 
   /** Returns whether names resolve to {@code index}: it is neither merged nor deleted. */
   public static boolean isVisible(IndexInfo index) {
-    return index.getMergedInto() == 0 && !isDeleted(index);
+    return IndexTable.isVisible(index);
   }
 
   /** Returns whether {@code index} is listed only so that its copies keep their tail. */
@@ -214,7 +273,7 @@ public record ClusterState(
 
   /** Returns the id that the files of {@code shardId} carry, or {@code shardId} if it is absent. */
   public ShardId getSourceId(ShardId shardId) {
-    IndexInfo index = indices.get(shardId.indexUuid());
+    IndexInfo index = indices().get(shardId.indexUuid());
     return index == null ? shardId : new ShardId(getSourceUuid(index), shardId.shard());
   }
 

@@ -154,12 +154,16 @@ final class CatalogHost implements CatalogPoller.Effects {
     }
     long baseVersion = isRetained ? knownVersion : 0;
     long freshAtNanos = process.getCatalogFreshAtNanos();
-    return Optional.of(
+    CatalogResponse response =
         poll.createResponse(
             region.metadata.getState(baseVersion),
             state,
             region.metadata.computeDelta(baseVersion, state.version()),
             catalogs.getVersionTag(state),
-            freshAtNanos == NEVER ? OptionalLong.empty() : OptionalLong.of(freshAtNanos)));
+            freshAtNanos == NEVER ? OptionalLong.empty() : OptionalLong.of(freshAtNanos));
+    if (!response.getOmittedRanges().isEmpty()) {
+      region.world.countEvent("snapshots that omit frozen indices");
+    }
+    return Optional.of(response);
   }
 }

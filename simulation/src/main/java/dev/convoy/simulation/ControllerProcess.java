@@ -310,6 +310,7 @@ final class ControllerProcess {
     if (delta.hasCluster()
         || delta.getStreamsCount() + delta.getIndicesCount() + delta.getRemovedShardsCount() > 0) {
       world.catalogs.checkState(committedState, region.getState());
+      world.freezes.checkState(region, committedState, region.getState());
     }
   }
 

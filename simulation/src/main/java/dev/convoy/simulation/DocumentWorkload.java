@@ -9,6 +9,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.format.Capability;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -144,6 +145,9 @@ final class DocumentWorkload {
       SimulatedWriter writer = primary == null ? null : primary.getWriter();
       History log =
           writer == null || writer.term != placement.getTerm() ? null : writer.findWritableLog();
+      if (primary != null && log == null && holdsFrozenLog(state, shardId, primary)) {
+        log = primary.getApplied();
+      }
       // A delete that has not committed may yet be truncated.
       if (primary == null
           || log == null
@@ -153,6 +157,13 @@ final class DocumentWorkload {
       }
     }
     return false;
+  }
+
+  private static boolean holdsFrozenLog(
+      ClusterState state, ShardId shardId, SimulatedCopy primary) {
+    IndexInfo index = requireNonNull(state.indices().get(shardId.indexUuid()));
+    return FrozenLogs.isFrozen(index)
+        && primary.getApplied().getEnd() == FrozenLogs.getLogEnd(index, shardId.shard()).getEnd();
   }
 
   static WriteItem createItem(

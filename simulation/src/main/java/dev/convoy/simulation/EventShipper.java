@@ -46,6 +46,7 @@ final class EventShipper {
   private final IdentityHashMap<byte[], Event> eventsBySource = new IdentityHashMap<>();
   private final Deque<Event> unconfirmedEvents = new ArrayDeque<>();
   private int remainingRolloverCount;
+  private boolean sendsIdsInBursts;
 
   private static final class Event {
     final String stream;
@@ -98,6 +99,11 @@ final class EventShipper {
     }
   }
 
+  /** From now on, sends events with ids only for 3 s of every 23 s. */
+  void limitIdsToBursts() {
+    sendsIdsInBursts = true;
+  }
+
   CoordinatorState getCoordinator(NodeProcess node) {
     return coordinators.computeIfAbsent(
         node, _ -> new CoordinatorState(node.machine.host.name, world.scheduler.random));
@@ -139,7 +145,9 @@ final class EventShipper {
 
   private Event sampleEvent() {
     SplittableRandom random = world.scheduler.random;
-    int kind = random.nextInt(5);
+    boolean omitsId =
+        sendsIdsInBursts && world.scheduler.getNowNanos() / Scheduler.SECOND % 23 >= 3;
+    int kind = omitsId ? 3 : random.nextInt(5);
     if (kind == 0 && !unconfirmedEvents.isEmpty()) {
       return unconfirmedEvents.removeFirst();
     }

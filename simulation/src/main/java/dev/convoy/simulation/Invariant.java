@@ -65,6 +65,8 @@ enum Invariant {
   SNAPSHOTS_ARE_COMPLETE,
   /** A restored index is read whole, keeps its documents and is merged with no other by name. */
   RESTORES_ARE_COMPLETE,
+  /** The primary of a frozen index commits nothing beyond its recorded log. */
+  FROZEN_LOGS_STAY,
   /** The protocol throws no exception, including those of its own assertions. */
   NO_EXCEPTION;
 

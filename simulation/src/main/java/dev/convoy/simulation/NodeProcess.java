@@ -320,6 +320,7 @@ final class NodeProcess implements ReplicationHost {
   }
 
   private void tick(ReplicationNode node, LogRetention retention) {
+    node.recordStateFreshness(metadata.getCatalogFreshAtNanos());
     node.tick();
     retention.startSegmentIfDue();
     int segmentCount = machine.disk.logSegments.size();

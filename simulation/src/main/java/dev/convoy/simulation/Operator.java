@@ -182,7 +182,8 @@ final class Operator {
         SettingsChange.newBuilder()
             .putUpdated(
                 "cluster.routing.allocation.node_left.delayed_timeout",
-                scheduler.sampleElement(List.of("1ms", "2s", "1m")));
+                scheduler.sampleElement(List.of("1ms", "2s", "1m")))
+            .putUpdated("cluster.generation.freeze_delay", world.scenario.getFreezeDelay());
     if (world.scenario.faults().contains(Scenario.Fault.SLOW_NODE)) {
       // Simulated clients exceed the low rates, so that groups get further replica sets.
       settings.putUpdated(

@@ -102,6 +102,11 @@ record Scenario(
     return failsWholeRegions() && uploadIntervalNanos % 2 == 1;
   }
 
+  /** Returns a delay after which generations freeze. In one run of four, it exceeds the run. */
+  String getFreezeDelay() {
+    return List.of("1s", "1s", "4s", "10m").get((int) (writeIntervalNanos % 4));
+  }
+
   static Scenario sampleScenario(Scheduler scheduler) {
     SplittableRandom random = scheduler.random;
     boolean hasFailoverGroup = scheduler.sampleBoolean(0.5);

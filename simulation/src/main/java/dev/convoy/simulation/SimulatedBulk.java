@@ -159,7 +159,7 @@ final class SimulatedBulk implements WriteHost {
             }
           };
       SimulatedCopy copy = node.copies.get(write.shardId());
-      SimulatedWriter writer = copy == null ? null : copy.getWriter();
+      SimulatedWriter writer = copy == null ? null : copy.requestWriter();
       if (writer == null) {
         collector.accept(new ShardWriteResponse.Retry(false));
       } else {

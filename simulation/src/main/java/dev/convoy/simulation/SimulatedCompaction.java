@@ -66,8 +66,8 @@ final class SimulatedCompaction {
 
   /** No reset is logged once the writes have ended, so that the copies can become equal. */
   private void logReset() {
-    SimulatedWriter writer = copy.getWriter();
-    if (writer == null || node.world.writesEnded) {
+    SimulatedWriter writer = node.world.writesEnded ? null : copy.requestWriter();
+    if (writer == null) {
       return;
     }
     mergeHost.runStep(

@@ -103,6 +103,15 @@ final class SimulatedCopy implements CopyHost {
     return writer;
   }
 
+  /** Returns the writer for a request that is repeated if there is none. */
+  @Nullable SimulatedWriter requestWriter() {
+    if (writer == null) {
+      node.loop.schedule(
+          0, () -> node.callReplication(replication -> replication.requestWriter(shardId)));
+    }
+    return writer;
+  }
+
   void tick() {
     world.reads.checkCopy(this, node.getState());
     if (world.scheduler.sampleBoolean(0.1)) {
@@ -165,6 +174,7 @@ final class SimulatedCopy implements CopyHost {
   @Override
   public void apply(RecordBatch batch) {
     History target = world.histories.recordApplied(this, delivered, batch);
+    world.freezes.checkRecords(this, target);
     delivered = target;
     world.scheduler.trace(this, () -> "applies " + target);
     node.loop.schedule(

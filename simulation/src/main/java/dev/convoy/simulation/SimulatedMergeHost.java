@@ -80,7 +80,7 @@ final class SimulatedMergeHost implements MergeHost {
   public <T> void runOnWriter(
       ShardId shardId, long term, Function<MergeWriter, T> step, Callback<T> next) {
     SimulatedCopy copy = getPrimary(shardId, term);
-    SimulatedWriter writer = copy.getWriter();
+    SimulatedWriter writer = copy.requestWriter();
     SimulatedRecord plan = writer == null ? null : writer.startRecord();
     if (writer == null || plan == null) {
       throw ConvoyException.shardUnavailable(copy + " takes no writes");

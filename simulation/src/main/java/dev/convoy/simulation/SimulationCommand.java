@@ -52,6 +52,9 @@ public final class SimulationCommand implements Callable<Integer> {
   @Option(names = "--undelete", description = "Delete and restore streams and indices.")
   boolean hasUndelete;
 
+  @Option(names = "--freeze", description = "Freeze old generations, and write to them again.")
+  boolean freezesGenerations;
+
   @Option(names = "--trace", description = "Print every fault, metadata change and write.")
   boolean tracing;
 
@@ -91,6 +94,9 @@ public final class SimulationCommand implements Callable<Integer> {
   private Simulation.Result runSelectedMode(long seed, @Nullable PrintStream traceOutput) {
     if (hasUndelete) {
       return UndeleteSimulation.runSeed(seed, traceOutput);
+    }
+    if (freezesGenerations) {
+      return FreezeSimulation.runSeed(seed, traceOutput);
     }
     if (isCatalogOnly) {
       return hasLocalData || hasReunions

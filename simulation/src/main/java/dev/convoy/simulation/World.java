@@ -31,6 +31,7 @@ final class World {
   final ConditionChecker conditions = new ConditionChecker(this);
   final DocumentWorkload workload;
   final ReadChecker reads = new ReadChecker(this);
+  final FreezeChecker freezes = new FreezeChecker(this);
   final Exemptions exemptions = new Exemptions(this);
   final CatalogChecker catalogs = new CatalogChecker();
   final RetentionWorkload retention = new RetentionWorkload(this);

@@ -8,8 +8,8 @@ class RetentionMutationTest extends MutationTestCase {
         new Mutation(
             "a mirrored policy shortens the retention of local data",
             "controller.following.CatalogMirror",
-            "index -> !index.hasFollow(), template",
-            "index -> false, template"),
+            "isLocal = index -> !index.hasFollow();",
+            "isLocal = index -> false;"),
         new Mutation(
             "the later generations of a local stream take the leader's policy",
             "controller.lifecycle.RetentionGuard",
@@ -23,17 +23,13 @@ class RetentionMutationTest extends MutationTestCase {
         new Mutation(
             "the leader's policies shorten the retention of adopted data",
             "controller.merge.CatalogAdoption",
-            "DisputedRetention.holdAdoptedIndices(transaction, before, source);",
+            "DisputedRetention.holdAdoptedIndices(transaction, before, source, adoption.listMissingUuids());",
             ""),
         new Mutation(
             "a member's request for a policy shortens a retention",
             "controller.merge.DisputedRetention",
-            "if (entry == null || !isCandidate.test(index)) {",
-            """
-            if (entry == null
-                || !isCandidate.test(index)
-                || uuidsWithUnseenPolicyName.contains(index.getUuid())) {
-            """),
+            "if (entry == null) {",
+            "if (entry == null || uuidsWithUnseenPolicyName.contains(uuid)) {"),
         new Mutation(
             "an index that names a missing policy takes any policy of that name",
             "controller.merge.DisputedRetention",

@@ -13,8 +13,8 @@ class UnfollowMutationTest extends MutationTestCase {
         new Mutation(
             "a mirrored policy shortens the retention of an unfollowed index",
             "controller.following.CatalogMirror",
-            "index -> !index.hasFollow(), template",
-            "index -> !index.hasFollow() && !index.getWasLocal(), template"));
+            "isLocal = index -> !index.hasFollow();",
+            "isLocal = index -> !index.hasFollow() && !index.getWasLocal();"));
   }
 
   @Override

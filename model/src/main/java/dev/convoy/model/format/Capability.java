@@ -37,6 +37,9 @@ public enum Capability {
 
   /** A backup that nobody searches may write segments that hold only the history. */
   OMITTED_COLUMNS(FeatureLevel.CAPABILITIES),
+
+  /** Old generations are frozen, and then have no role, tail source or upstream of their own. */
+  FROZEN_GENERATIONS(FeatureLevel.CAPABILITIES),
   ;
 
   private final FeatureLevel level;

@@ -19,7 +19,8 @@ final class CatalogFilter {
             .setBaseVersion(update.getBaseVersion())
             .setVersion(update.getVersion())
             .setCluster(update.getCluster())
-            .addAllRemovedIndices(update.getRemovedIndicesList());
+            .addAllRemovedIndices(update.getRemovedIndicesList())
+            .addAllUnfrozenIndices(update.getUnfrozenIndicesList());
     // Should the reader ever lead, an index that it lacks must not count as deleted.
     limited
         .getClusterBuilder()

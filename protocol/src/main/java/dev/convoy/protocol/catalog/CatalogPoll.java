@@ -5,9 +5,11 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.FollowScope;
+import dev.convoy.model.freeze.FrozenRanges;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.FrozenDigests;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.controller.following.CatalogExport;
 import dev.convoy.protocol.controller.leadership.Leadership;
@@ -63,7 +65,8 @@ public record CatalogPoll(
    * Returns the response, or throws a 503.
    *
    * @param base the state that the reader knows, or {@link ClusterState#EMPTY}
-   * @param delta the change from {@code base} to the committed {@code state}
+   * @param delta the change from {@code base} to the committed {@code state}. Unused if {@code
+   *     base} is empty.
    * @param freshAtNanos a time before which every acknowledged change is in {@code state}
    */
   public CatalogResponse createResponse(
@@ -73,14 +76,25 @@ public record CatalogPoll(
       long versionTag,
       OptionalLong freshAtNanos) {
     checkAnswerable(state.cluster());
-    MetadataDelta update =
-        request.getChangesOnly()
-            ? CatalogExport.exportChanges(state, request.getSeenVersionsMap())
-            : CatalogExport.export(base, state, delta, reader);
-    CatalogResponse.Builder response =
-        CatalogResponse.newBuilder()
-            .setVersionTag(versionTag)
-            .setUpdate(CatalogFilter.limitToScope(update, state, scope));
+    CatalogResponse.Builder response = CatalogResponse.newBuilder();
+    MetadataDelta update;
+    if (request.getChangesOnly()) {
+      update = CatalogExport.exportChanges(state, request.getSeenVersionsMap());
+    } else if (base.version() != 0) {
+      update = CatalogExport.export(base, state, delta, reader);
+    } else if (request.getOffersDigests() && !request.hasFrozenDigests()) {
+      return response.setNeedsDigests(true).build();
+    } else {
+      FrozenRanges ranges =
+          FrozenRanges.compareDigests(
+              state.indexTable(),
+              scope.isLimited() ? FrozenDigests.getDefaultInstance() : request.getFrozenDigests());
+      response.setOmittedRanges(ranges.toBytes());
+      update =
+          CatalogExport.export(
+              base, state, state.toSnapshot(ranges.listRemainingUuids(state.indexTable())), reader);
+    }
+    response.setVersionTag(versionTag).setUpdate(CatalogFilter.limitToScope(update, state, scope));
     freshAtNanos.ifPresent(nanos -> response.setFreshOffsetNanos(nanos - arrivalNanos));
     return response.build();
   }

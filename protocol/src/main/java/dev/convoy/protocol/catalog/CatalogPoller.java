@@ -2,13 +2,16 @@ package dev.convoy.protocol.catalog;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenRanges;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.FrozenDigests;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.following.CatalogMirror;
 import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.following.OmittedIndices;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
@@ -29,6 +32,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Long-polls other clusters' catalogs: the leader's on a follower, and on the leader those of the
@@ -47,6 +51,9 @@ public final class CatalogPoller {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int MAX_OVERLAPPING_POLLS = 4;
+
+  /** Digests cost a scan of the frozen indices, so the retries of a poll share them. */
+  private static final long MAX_DIGEST_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Effects effects;
   private final Map<String, Source> sources = new HashMap<>();
@@ -144,12 +151,14 @@ public final class CatalogPoller {
     if (source.isUnchanged) {
       effects.scheduleTick(POLL_INTERVAL_NANOS);
     }
+    source.updateDigests(state, nowNanos);
     CatalogRequest request = source.createRequest(state);
+    ClusterState digestState = source.digestState;
     // The leader takes the request's marks as durable here.
-    effects.runAfterCommit(() -> sendPoll(source, request));
+    effects.runAfterCommit(() -> sendPoll(source, request, digestState));
   }
 
-  private void sendPoll(Source source, CatalogRequest request) {
+  private void sendPoll(Source source, CatalogRequest request, ClusterState digestState) {
     long sentAtNanos = effects.getNanoTime();
     effects.sendRequest(
         source.name,
@@ -161,13 +170,35 @@ public final class CatalogPoller {
           } else if (source.equals(sources.get(source.name))
               && source.position.equals(Position.of(controller.getState().cluster(), source.name))
               && !source.isOvertaken(request, response.get())) {
-            applyResponse(controller, source, response.get(), sentAtNanos);
+            var omitted =
+                new OmittedIndices(
+                    digestState,
+                    FrozenRanges.parse(
+                        request.getFrozenDigests(), response.get().getOmittedRanges()));
+            if (response.get().getNeedsDigests() || isOutdated(omitted, controller.getState())) {
+              source.requireNewDigests();
+            } else {
+              applyResponse(controller, source, response.get(), omitted, sentAtNanos);
+            }
           }
         });
   }
 
+  /**
+   * A follower needs the upstreams of what it has unfrozen, and a leader the entries that it has
+   * deleted.
+   */
+  private static boolean isOutdated(OmittedIndices omitted, ClusterState state) {
+    return omitted.listUnfrozenIn(state).stream()
+        .anyMatch(uuid -> !Leadership.isLeader(state.cluster()) || state.findIndex(uuid) == null);
+  }
+
   private void applyResponse(
-      Controller controller, Source source, CatalogResponse response, long sentAtNanos) {
+      Controller controller,
+      Source source,
+      CatalogResponse response,
+      OmittedIndices omitted,
+      long sentAtNanos) {
     boolean isLeader = Leadership.isLeader(controller.getState().cluster());
     boolean isApplied = false;
     source.responseDeadlineNanos = Long.MAX_VALUE;
@@ -175,7 +206,7 @@ public final class CatalogPoller {
       isApplied =
           controller.compute(
               effects.getWallTimeMillis(),
-              transaction -> applyUpdate(transaction, source, response));
+              transaction -> applyUpdate(transaction, source, response, omitted));
     } catch (RuntimeException failure) {
       LOGGER.log(
           System.Logger.Level.WARNING,
@@ -189,6 +220,7 @@ public final class CatalogPoller {
     source.isUnchanged = !isLeader && !response.getUpdate().hasCluster();
     source.knownVersion = source.position.changesOnly() ? 0 : response.getUpdate().getVersion();
     source.knownVersionTag = response.getVersionTag();
+    source.discardDigests();
     if (!source.isUnchanged && !isLeader) {
       // A new source discards the overlapping polls, which would repeat this change.
       sources.remove(source.name);
@@ -203,7 +235,7 @@ public final class CatalogPoller {
 
   /** Returns false if the update must be fetched again later. */
   private static boolean applyUpdate(
-      Transaction transaction, Source source, CatalogResponse response) {
+      Transaction transaction, Source source, CatalogResponse response, OmittedIndices omitted) {
     MetadataDelta update = response.getUpdate();
     if (!update.hasCluster()) {
       return true;
@@ -218,9 +250,9 @@ public final class CatalogPoller {
     if (source.position.changesOnly()) {
       CatalogAdoption.applyChanges(transaction, update);
     } else if (Leadership.isLeader(transaction.getCluster())) {
-      return CatalogAdoption.apply(transaction, update);
+      return CatalogAdoption.apply(transaction, update, omitted);
     } else {
-      CatalogMirror.applyWithTag(transaction, update, response.getVersionTag());
+      CatalogMirror.applyWithTag(transaction, update, omitted, response.getVersionTag());
     }
     return true;
   }
@@ -274,6 +306,13 @@ public final class CatalogPoller {
     /** Whether the latest response changed nothing. */
     boolean isUnchanged;
 
+    /** The state of {@link #digests}, or the empty one if requests have none. */
+    ClusterState digestState = ClusterState.EMPTY;
+
+    private @Nullable FrozenDigests digests;
+    private long digestsExpireAtNanos;
+    private boolean needsDigests;
+
     Source(String name, Position position, long knownVersion, long knownVersionTag) {
       this.name = name;
       this.position = position;
@@ -285,6 +324,33 @@ public final class CatalogPoller {
       boolean mayOverlap =
           isUnchanged && inFlightCount < MAX_OVERLAPPING_POLLS && nowNanos >= nextPollNanos;
       return nowNanos >= retryAtNanos && (inFlightCount == 0 || mayOverlap);
+    }
+
+    void requireNewDigests() {
+      discardDigests();
+      needsDigests = true;
+      isUnchanged = false;
+      responseDeadlineNanos = Long.MAX_VALUE;
+    }
+
+    void discardDigests() {
+      digests = null;
+      digestState = ClusterState.EMPTY;
+      needsDigests = false;
+    }
+
+    void updateDigests(ClusterState state, long nowNanos) {
+      if ((needsDigests
+              || (knownVersion == 0 && !position.changesOnly() && hasFrozenIndices(state)))
+          && (digests == null || nowNanos - digestsExpireAtNanos >= 0)) {
+        digests = FrozenRanges.computeDigests(state.indexTable());
+        digestState = state;
+        digestsExpireAtNanos = nowNanos + MAX_DIGEST_AGE_NANOS;
+      }
+    }
+
+    private static boolean hasFrozenIndices(ClusterState state) {
+      return state.unfrozenIndices().size() < state.indices().size();
     }
 
     void retryAt(long nanos) {
@@ -299,7 +365,11 @@ public final class CatalogPoller {
               .setEpoch(position.epoch())
               .setKnownVersion(knownVersion)
               .setKnownVersionTag(knownVersionTag)
-              .setChangesOnly(position.changesOnly());
+              .setChangesOnly(position.changesOnly())
+              .setOffersDigests(hasFrozenIndices(state));
+      if (digests != null) {
+        request.setFrozenDigests(digests);
+      }
       if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
         request.putAllSeenVersions(state.cluster().getCatalog().getSeenVersionsMap());
       }

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.catalog.CatalogBudget;
+import dev.convoy.protocol.controller.catalog.Freezer;
 import dev.convoy.protocol.controller.catalog.Generations;
 import dev.convoy.protocol.controller.catalog.Indices;
 import dev.convoy.protocol.controller.catalog.Resources;
@@ -57,6 +58,7 @@ import org.jspecify.annotations.Nullable;
 public final class Controller {
   private final Transaction transaction;
   private final Generations generations = new Generations();
+  private final Freezer freezer = new Freezer();
   private final Rebalancer rebalancer = new Rebalancer();
   private final Lifecycle lifecycle = new Lifecycle();
   private final RunningClock clock = new RunningClock();
@@ -148,11 +150,12 @@ public final class Controller {
     transaction.getSamples().recordSearches(countsByIndexUuid);
   }
 
-  /** Returns whether some followed shard is stale, paused or skipped. Scans all indices. */
+  /** Returns whether some followed shard is stale, paused or skipped. */
   public boolean isBehind() {
     return transaction.getSamples().hasStaleShard()
         || Following.skipsIndices(getState().cluster().getCatalog())
-        || getState().indices().values().stream().anyMatch(index -> index.getFollow().getPaused());
+        || getState().unfrozenIndices().values().stream()
+            .anyMatch(index -> index.getFollow().getPaused());
   }
 
   /** Returns whether this leader has yet to recover something from {@code cluster}. */
@@ -169,6 +172,7 @@ public final class Controller {
     update(nowMillis, Nodes::markLostNodes);
     update(nowMillis, ShardReconciler::reconcilePending);
     update(nowMillis, generations::shrinkWindowsIfDue);
+    update(nowMillis, freezer::closeIndicesIfDue);
     update(nowMillis, rebalancer::rebalanceIfDue);
     lifecycle.runIfDue(transaction, nowMillis);
     update(nowMillis, retention::deleteExpiredIndices);

@@ -16,9 +16,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One survey of where a cluster's shards end, on either side of a switchover. The caller sends
- * {@link #createRequest} to each of {@link #listNodes}, and passes the responses that arrive to
- * {@link #finishSurvey}.
+ * One survey of where a cluster's shards end, on either side of a switchover. It omits the frozen
+ * ones, whose ends the catalog has. The caller sends {@link #createRequest} to each of {@link
+ * #listNodes}, and passes the responses that arrive to {@link #finishSurvey}.
  */
 public final class EndSurvey {
   private final ClusterState state;
@@ -85,13 +85,18 @@ public final class EndSurvey {
         ShardId shardId = ShardId.fromKey(sample.getKey());
         ShardPlacement shard = state.shards().get(shardId);
         // A deposed primary cannot speak for its successor.
-        if (shard != null && sample.getTerm() >= shard.getTerm()) {
+        if (shard != null
+            && state.unfrozenIndices().containsKey(shardId.indexUuid())
+            && sample.getTerm() >= shard.getTerm()) {
           ends.merge(shardId, sample.getEnd(), Math::max);
         }
       }
     }
     long dataNodeCount = state.nodes().values().stream().filter(NodeInfo::getHoldsData).count();
     consumer.accept(
-        new Result(ends, ends.size() == state.shards().size(), responses.size() == dataNodeCount));
+        new Result(
+            ends,
+            ends.size() == state.listUnfrozenShards().size(),
+            responses.size() == dataNodeCount));
   }
 }

@@ -2,6 +2,8 @@ package dev.convoy.protocol.failover;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.IndexInfo;
@@ -200,8 +202,11 @@ public final class ManualPromotion {
       return;
     }
     surveyedState = state;
-    caughtUp = true;
-    followsEveryShard = true;
+    // The final ends omit the frozen shards, so their records stand for them.
+    caughtUp = state.unfrozenIndices().values().stream().noneMatch(FrozenLogs::isFinal);
+    followsEveryShard =
+        !Capability.FROZEN_GENERATIONS.isActive(state.cluster())
+            || !Following.skipsIndices(state.cluster().getCatalog());
     for (ShardSample sample : finalEnds.getSamplesList()) {
       IndexInfo index = state.indices().get(sample.getKey().getIndexUuid());
       if (state.cluster().getCatalog().getPartial() && (index == null || !index.hasFollow())) {
@@ -231,11 +236,11 @@ public final class ManualPromotion {
 
   /** A follower's election may lose operations that the survey has counted. */
   private boolean hasNewTerm(ClusterState state) {
-    return surveyedState.shards().entrySet().stream()
+    return surveyedState.listUnfrozenShards().stream()
         .anyMatch(
             shard ->
-                state.shards().getOrDefault(shard.getKey(), shard.getValue()).getTerm()
-                    != shard.getValue().getTerm());
+                state.shards().getOrDefault(ShardId.fromKey(shard.getKey()), shard).getTerm()
+                    != shard.getTerm());
   }
 
   private Step advanceDrain(long nowNanos) {

@@ -140,6 +140,7 @@ public final class ConflictErasure {
       Map<ShardId, RecordRequest.Builder> requests,
       MergeHost.Callback<Map<ShardId, RecordResponse>> next)
       throws IOException {
+    requests.values().forEach(request -> request.setReadsFrozenLog(true));
     lookups.keySet().retainAll(requests.keySet());
     lookups.forEach(
         (shardId, lookup) -> {

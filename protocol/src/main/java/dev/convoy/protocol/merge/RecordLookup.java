@@ -7,10 +7,12 @@ import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.Origin;
 import dev.convoy.model.Sha256;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.Lifetime;
 import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RecordRequest;
@@ -22,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,11 @@ public final class RecordLookup {
     if (request.getIdsCount() + request.getRemovalsCount() == 0
         || (request.hasKnownEnd() && request.getKnownEnd() == end)) {
       next.accept(ends);
+    } else if (request.getReadsFrozenLog() && hasFrozenEnd(host.getState(), shardId, end)) {
+      try (RecordSnapshot snapshot =
+          host.openPrimary(shardId, request.getTerm()).acquireRecords()) {
+        next.accept(addRecords(snapshot::findRecord, request, ends.toBuilder(), 0).build());
+      }
     } else {
       new DisplacingStep<RecordResponse>(
               host,
@@ -196,19 +204,35 @@ public final class RecordLookup {
         }
       }
     }
+    return addRecords(writer::findRecord, request, response, sourceBytes)
+        .setEnd(writer.getLineage().getEnd())
+        .setRemainingRemovalCount(request.getRemovalsCount() - removalCount)
+        .build();
+  }
+
+  private static boolean hasFrozenEnd(ClusterState state, ShardId shardId, long end) {
+    IndexInfo index = state.findIndex(shardId.indexUuid());
+    return index != null
+        && FrozenLogs.isFrozen(index)
+        && FrozenLogs.getLogEnd(index, shardId.shard()).getEnd() == end;
+  }
+
+  /** {@code usedBytes} is the part of the page that other sources have taken. */
+  private static RecordResponse.Builder addRecords(
+      Function<String, DocumentRecord> findRecord,
+      RecordRequest request,
+      RecordResponse.Builder response,
+      long usedBytes) {
+    long sourceBytes = usedBytes;
     int idCount = 0;
     while (idCount < request.getIdsCount() && sourceBytes < TailExport.PAGE_SOURCE_BYTES) {
-      DocumentRecord record = writer.findRecord(request.getIds(idCount++));
+      DocumentRecord record = findRecord.apply(request.getIds(idCount++));
       sourceBytes += record.source().size();
       if (!record.origins().equals(DocumentOrigins.NONE)) {
         response.addDocuments(record.toMessage().toBuilder().setSource(hashSource(record)));
       }
     }
-    return response
-        .setEnd(writer.getLineage().getEnd())
-        .setRemainingRemovalCount(request.getRemovalsCount() - removalCount)
-        .setRemainingIdCount(request.getIdsCount() - idCount)
-        .build();
+    return response.setRemainingIdCount(request.getIdsCount() - idCount);
   }
 
   /** A retry with the same source loses nothing, and a deleted event must leave no source. */

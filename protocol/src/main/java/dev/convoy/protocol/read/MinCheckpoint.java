@@ -284,7 +284,7 @@ public record MinCheckpoint(CheckpointToken token) {
   private static boolean hasIndex(ClusterState state, long uuid) {
     return state.findIndex(uuid) != null
         || (Completeness.mayLackWrites(state.cluster())
-            && state.indices().values().stream()
+            && state.unfrozenIndices().values().stream()
                 .anyMatch(index -> index.getMergedUuidsList().contains(uuid)));
   }
 }

@@ -85,7 +85,8 @@ final class Candidate implements CopyRole {
                 placement,
                 votes,
                 voter -> !node.state.nodes().containsKey(voter),
-                CopyFailurePolicy.mayElectDespiteLoss(placement, copy.getIndex()));
+                CopyFailurePolicy.mayElectDespiteLoss(placement, copy.getIndex())
+                    || copy.freeze.isSafeFollowerLog());
     if (outcome == Election.NoWinner.POSSIBLE_LOSS && !blockedByLoss) {
       copy.emitEvent(
           ReplicationEvent.Type.QUARANTINE,

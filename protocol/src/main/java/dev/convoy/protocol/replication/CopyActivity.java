@@ -15,6 +15,20 @@ final class CopyActivity {
   final Set<ShardCopy> activeCopies = new LinkedHashSet<>();
 
   private final Map<IdleGroup.Key, IdleGroup> groups = new LinkedHashMap<>();
+  private final IdleGroup frozenCopies = new IdleGroup(new IdleGroup.Frozen(), CopyStatus.NEVER);
+
+  /** Returns a time before which the leader made no catalog change that the node's state lacks. */
+  long getStateFreshAtNanos() {
+    return frozenCopies.getFreshAtNanos();
+  }
+
+  void recordStateFreshness(long atNanos) {
+    frozenCopies.recordFreshness(atNanos);
+  }
+
+  void deactivateFrozenCopy(ShardCopy copy) {
+    deactivate(copy, frozenCopies);
+  }
 
   /** Makes {@code copy} idle unless its group's freshness would overstate its own. */
   void tryDeactivate(ShardCopy copy, IdleGroup.Key groupKey) {
@@ -24,10 +38,14 @@ final class CopyActivity {
     }
     IdleGroup group = groups.computeIfAbsent(groupKey, key -> new IdleGroup(key, freshAtNanos));
     if (freshAtNanos >= group.getFreshAtNanos()) {
-      activeCopies.remove(copy);
-      group.copies.add(copy);
-      copy.setIdleGroup(group);
+      deactivate(copy, group);
     }
+  }
+
+  private void deactivate(ShardCopy copy, IdleGroup group) {
+    activeCopies.remove(copy);
+    group.copies.add(copy);
+    copy.setIdleGroup(group);
   }
 
   void activate(ShardCopy copy, IdleGroup group) {

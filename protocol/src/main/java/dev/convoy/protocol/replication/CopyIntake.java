@@ -145,6 +145,10 @@ final class CopyIntake {
     }
     SourceTarget target = findTarget();
     if (subscription != null && !subscription.getTarget().equals(target)) {
+      if (copy.freeze.hasFinalLog()) {
+        // The upstream keeps a lease at this end.
+        subscription.reportProgress();
+      }
       closeSubscription();
     }
     if (subscription == null && target != null && rebuild == null) {
@@ -223,7 +227,9 @@ final class CopyIntake {
       return SourceTarget.findInCluster(
           node.state, copy.getPlacement(), node.nodeName, preferOwnZone);
     }
-    return node.windowMemory.mayPull(copy, node.host.getNanoTime()) && !copy.isHandoverPending()
+    return node.windowMemory.mayPull(copy, node.host.getNanoTime())
+            && !copy.isHandoverPending()
+            && copy.freeze.mayPull()
         ? SourceTarget.findUpstream(copy.getIndex(), copy.getPlacement())
         : null;
   }

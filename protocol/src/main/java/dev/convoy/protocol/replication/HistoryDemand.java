@@ -34,6 +34,7 @@ public record HistoryDemand(boolean isReady, long copySeqNo, long leaseSeqNo) {
       }
     }
     if (copy.getIndex().hasFollow()
+        && !copy.freeze.hasFinalLog()
         && !copy.status.isPrefixOfUpstream(copy.getPlacement().getTerm(), cluster)) {
       // The log may have a tail, whose tombstones the leader needs to erase conflict entries.
       followerSeqNos.put(cluster.getUuid(), 0L);

@@ -16,6 +16,9 @@ final class IdleGroup {
   /** The key of a leader's primaries: the sessions of their other voters. */
   record VoterSessions(Set<SourceSession> sessions) implements Key {}
 
+  /** The key of the copies that have their final log. They depend on the node's state alone. */
+  record Frozen() implements Key {}
+
   final Key key;
 
   final SequencedSet<ShardCopy> copies = new LinkedHashSet<>();

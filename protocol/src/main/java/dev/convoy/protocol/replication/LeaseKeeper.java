@@ -8,15 +8,29 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Keeps a shard's retention leases in step with its follower feeds.
  *
  * <p>An open feed renews its lease implicitly. The replicated lease changes only when a follower
- * arrives or leaves, or when the stored commit changes. The controller ends an idle lease.
+ * arrives or leaves, or when the stored commit changes. The controller ends an idle lease. A
+ * follower that has the final log of a frozen shard needs no feed, and keeps its lease.
  */
 final class LeaseKeeper {
   private long lastCommitEnd;
+
+  /** The followers that have left with the final log, until their leases record that. */
+  private List<String> finishedFollowers = List.of();
+
+  void onFeedClosed(ShardCopy copy, Feed feed) {
+    if (copy.freeze.hasFinalLog() && feed.getAcknowledgedEnd() == copy.log.getEnd()) {
+      finishedFollowers =
+          Stream.concat(finishedFollowers.stream(), Stream.of(feed.session.clusterUuid))
+              .distinct()
+              .toList();
+    }
+  }
 
   static boolean isRetained(ShardPlacement placement, String clusterUuid, long seqNo) {
     return placement.getLeasesList().stream()
@@ -36,6 +50,21 @@ final class LeaseKeeper {
         followerEnds.merge(feed.session.clusterUuid, feed.getAcknowledgedEnd(), Math::min);
       }
     }
+    long finalEnd = copy.freeze.hasFinalLog() ? copy.log.getEnd() : -1;
+    finishedFollowers =
+        finishedFollowers.stream()
+            .filter(
+                uuid ->
+                    finalEnd >= 0
+                        && placement.getLeasesList().stream()
+                            .noneMatch(
+                                lease ->
+                                    lease.getClusterUuid().equals(uuid)
+                                        && lease.getRetainedFrom() == finalEnd
+                                        && lease.getIdleSinceMillis() == 0))
+            .toList();
+    finishedFollowers.forEach(uuid -> followerEnds.putIfAbsent(uuid, finalEnd));
+    commitChanged |= !finishedFollowers.isEmpty();
     List<RetentionLease> leases = new ArrayList<>();
     for (RetentionLease lease : placement.getLeasesList()) {
       Long end = followerEnds.get(lease.getClusterUuid());
@@ -45,6 +74,8 @@ final class LeaseKeeper {
           followerEnds.remove(lease.getClusterUuid());
           leases.add(lease);
         }
+      } else if (lease.getRetainedFrom() == finalEnd) {
+        leases.add(lease.toBuilder().clearIdleSinceMillis().clearIdleSinceRunningMillis().build());
       } else if (idleSinceMillis == 0) {
         leases.add(lease.toBuilder().setIdleSinceMillis(host.getWallTimeMillis()).build());
       } else {

@@ -225,6 +225,10 @@ final class Primary implements CopyRole {
     }
   }
 
+  void onFollowerFeedClosed(Feed feed) {
+    leaseKeeper.onFeedClosed(copy, feed);
+  }
+
   /** Makes the next tick report, so that a follower that just arrived gets its lease promptly. */
   void requestReport() {
     reportDue = true;

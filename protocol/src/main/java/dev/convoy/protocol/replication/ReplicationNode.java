@@ -5,6 +5,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
@@ -164,6 +165,21 @@ public final class ReplicationNode {
     } else {
       node.confirmations.addRequest(copy, primary, callback);
     }
+  }
+
+  /** Call it when a request finds no writer. The primary of a closed index then has it unfrozen. */
+  public void requestWriter(ShardId shardId) {
+    ShardCopy copy = node.copies.get(shardId);
+    if (copy != null && FrozenLogs.isClosed(copy.getIndex())) {
+      node.runGuarded(() -> copy.handleEvent(copy.freeze::requestWriter));
+    }
+  }
+
+  /**
+   * The state of the last {@link #onStateChanged} has every catalog change before {@code atNanos}.
+   */
+  public void recordStateFreshness(long atNanos) {
+    node.activity.recordStateFreshness(atNanos);
   }
 
   /** Returns null if this node has no copy of the shard. */

@@ -2,6 +2,7 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
@@ -26,6 +27,7 @@ final class ShardCopy {
   final ShardLog log;
   final List<Feed> feeds;
   final CopyIntake intake;
+  final CopyFreeze freeze;
 
   private final NodeContext node;
   private final Runnable durableListener = this::onDurable;
@@ -65,6 +67,7 @@ final class ShardCopy {
     this.log = new ShardLog(recovered, placementVersion, host, node.logWriter);
     this.feeds = node.getFeeds(shardId);
     this.intake = new CopyIntake(node, this, abstaining);
+    this.freeze = new CopyFreeze(node, this);
     status.setKnownCommittedEnd(log.getCommittedEnd());
     node.copies.put(shardId, this);
     node.activity.activeCopies.add(this);
@@ -98,7 +101,9 @@ final class ShardCopy {
     return voters;
   }
 
+  /** A frozen index changes its role without an event. */
   IndexInfo getIndex() {
+    index = FrozenLogs.applyRole(index, node.state.cluster().getFailover().getFrozenFollow());
     return index;
   }
 
@@ -123,7 +128,7 @@ final class ShardCopy {
   }
 
   @Nullable Primary findLeaderPrimary() {
-    return index.hasFollow() ? null : findActivePrimary();
+    return getIndex().hasFollow() ? null : findActivePrimary();
   }
 
   void setIdleGroup(@Nullable IdleGroup group) {
@@ -190,8 +195,9 @@ final class ShardCopy {
   void updatePlacement(ShardPlacement newPlacement, IndexInfo newIndex) {
     boolean isNewTerm = newPlacement.getTerm() != placement.getTerm();
     TermHistory retainedHistory = findRetainedHistory(newPlacement);
+    boolean wasFrozen = FrozenLogs.isFrozen(index);
     setPlacement(newPlacement, newIndex);
-    updateCompleteEpoch();
+    updateCompleteEpoch(wasFrozen);
     if (isNewTerm) {
       enterTerm();
       if (retainedHistory != null) {
@@ -225,7 +231,7 @@ final class ShardCopy {
   /** Takes every step that the current placement, votes and checkpoints allow. Idempotent. */
   void reconcileRole() {
     intake.startSalvageIfDue();
-    if (role instanceof Candidate candidate && candidate.countVotes()) {
+    if (role instanceof Candidate candidate && candidate.countVotes() && freeze.admitWinner()) {
       becomePrimary(log.getHistory());
     }
     boolean leads = findLeaderPrimary() != null;
@@ -234,7 +240,7 @@ final class ShardCopy {
     }
     intake.finishRepairIfDue();
     intake.updateSubscription();
-    setWritable(leads && !isHandoverPending());
+    setWritable(leads && !isHandoverPending() && !FrozenLogs.isClosed(index));
     // Backwards, because a refused feed removes itself.
     for (int position = feeds.size() - 1; position >= 0; position--) {
       feeds.get(position).attachIfReady(this);
@@ -274,7 +280,7 @@ final class ShardCopy {
       raiseKnownCommittedEnd(end);
       if (writable) {
         host.acknowledgeWrites(end);
-      } else if (index.hasFollow()) {
+      } else if (getIndex().hasFollow()) {
         // A follower appends once per tick, so no later append would carry this end in time.
         for (Feed feed : feeds) {
           if (feed.mode == Wire.Mode.VOTER) {
@@ -312,12 +318,15 @@ final class ShardCopy {
     }
     intake.tick(maintenance);
     Primary primary = findLeaderPrimary();
-    if (primary != null && hasWriteLease) {
+    if (freeze.hasFinalLog()) {
+      recordFrozenFreshness();
+    } else if (primary != null && hasWriteLease) {
       status.recordFreshness(
           primary.findConfirmedAtNanos(nowNanos), log.getCommittedEnd(), host.getAppliedEnd());
     }
     int reportCount = reports.size();
     role.collectReports(maintenance, reports);
+    freeze.collectReports(maintenance, reports);
     checkInvariants();
     if (maintenance) {
       // A report is repeated until the controller has recorded it.
@@ -363,6 +372,15 @@ final class ShardCopy {
     }
   }
 
+  private void recordFrozenFreshness() {
+    status.allowReadsFrom(log.getEnd());
+    if (!intake.isRebuilding()) {
+      status.setStale(false);
+    }
+    status.recordFreshness(
+        node.activity.getStateFreshAtNanos(), log.getEnd(), host.getAppliedEnd());
+  }
+
   private CopyRole.Passive getPassiveRole() {
     return Quorum.isVoterOrLearner(placement, node.nodeName)
         ? CopyRole.Passive.BACKUP
@@ -379,6 +397,7 @@ final class ShardCopy {
           ReplicationEvent.Type.ABSTENTION,
           "the log, with end " + log.getEnd() + ", may lack acknowledged records");
     }
+    freeze.onNewTerm();
     detachFeeds();
     setRole(isPrimary ? new Candidate(node, this) : getPassiveRole(), true);
     intake.onRoleAssigned(isPrimary || !wasPassive);
@@ -393,8 +412,8 @@ final class ShardCopy {
   }
 
   private void inheritStateFrom(ShardCopy previous, CopyRole previousRole, boolean rebuilt) {
-    setPlacement(previous.placement, previous.index);
-    updateCompleteEpoch();
+    setPlacement(previous.placement, previous.getIndex());
+    updateCompleteEpoch(false);
     enterTerm();
     wasRebuilt = rebuilt;
     // The damage may have come with the download, and would then come again.
@@ -403,7 +422,7 @@ final class ShardCopy {
     }
     if (rebuilt
         && previous.status.isReadable(previous.log.getCommittedEnd())
-        && (index.hasFollow() || log.getEnd() >= previous.log.getCommittedEnd())) {
+        && (getIndex().hasFollow() || log.getEnd() >= previous.log.getCommittedEnd())) {
       status.setStale(true);
       status.allowReadsFrom(0);
     }
@@ -443,13 +462,17 @@ final class ShardCopy {
     emitEvent(ReplicationEvent.Type.RESIGNATION, reason);
   }
 
-  /** A mark from before a former leader's tail was recovered does not cover that tail. */
-  private void updateCompleteEpoch() {
+  /**
+   * A mark from before a former leader's tail was recovered does not cover that tail. A frozen
+   * index has none.
+   */
+  private void updateCompleteEpoch(boolean wasFrozen) {
     long previousEpoch = completeEpoch;
     long epoch =
         index.hasFollow() ? index.getFollow().getListedEpoch() : node.state.cluster().getEpoch();
     completeEpoch = index.getIncomplete() ? 0 : epoch;
-    if (completeEpoch != previousEpoch
+    if (!wasFrozen
+        && completeEpoch != previousEpoch
         && completeEpoch > Math.max(1, index.getOrigin().getEpoch())) {
       status.discardFreshnessBefore(node.host.getNanoTime());
     }
@@ -466,7 +489,13 @@ final class ShardCopy {
     }
     Subscription subscription = intake.findSubscription();
     Primary leaderPrimary = findLeaderPrimary();
-    if (leaderPrimary != null) {
+    if (freeze.hasFinalLog()) {
+      // A subscription that was refused is repeated by the next maintenance tick.
+      if (host.getAppliedEnd() == log.getEnd()
+          && (subscription != null) == (role instanceof CopyRole.Passive)) {
+        node.activity.deactivateFrozenCopy(this);
+      }
+    } else if (leaderPrimary != null) {
       node.activity.tryDeactivate(
           this, new IdleGroup.VoterSessions(leaderPrimary.listVoterSessions()));
     } else if (subscription != null && subscription.isIdle()) {

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.Unfollow;
 import dev.convoy.protocol.controller.following.CatalogMirror;
+import dev.convoy.protocol.controller.following.OmittedIndices;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.lifecycle.Retention;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
@@ -253,7 +254,9 @@ class TombstoneScopeTest extends TwoClusterTestCase {
     var update =
         home.exportCatalog(
             (int) CatalogMirror.getAppliedVersion(east.getState().cluster()), "east");
-    east.update(transaction -> CatalogMirror.applyWithTag(transaction, update, versionTag));
+    east.update(
+        transaction ->
+            CatalogMirror.applyWithTag(transaction, update, OmittedIndices.NONE, versionTag));
     return east.getState().cluster().getCatalog().getAppliedVersionTag();
   }
 

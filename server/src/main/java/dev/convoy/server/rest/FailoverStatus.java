@@ -110,6 +110,7 @@ public record FailoverStatus(MetadataNode metadata) {
         new Freshness(catalogStalenessNanos, false, false).getStalenessMillis());
     status.put("incomplete", Completeness.mayLackWrites(cluster));
     status.put("incomplete_indices", countIncompleteIndices(state));
+    status.put("frozen_indices", state.indices().size() - state.unfrozenIndices().size());
     status.putPOJO("unreconciled_shards", countUnreconciledShards(state));
     ArrayNode unprovenEpochs = status.putArray("unproven_epochs");
     if (Leadership.isLeader(cluster)) {
@@ -137,7 +138,7 @@ public record FailoverStatus(MetadataNode metadata) {
       return state.indices().size();
     }
     return IndexLookup.hasIncompleteIndex(state)
-        ? state.indices().values().stream().filter(IndexInfo::getIncomplete).count()
+        ? state.unfrozenIndices().values().stream().filter(IndexInfo::getIncomplete).count()
         : 0;
   }
 
@@ -150,7 +151,7 @@ public record FailoverStatus(MetadataNode metadata) {
         || (cluster.getEpoch() == Epochs.FIRST && cluster.getLeadership().getLastRound() == 0)) {
       return counts;
     }
-    for (ShardPlacement shard : state.shards().values()) {
+    for (ShardPlacement shard : state.listUnfrozenShards()) {
       shard
           .getTailSourcesList()
           .forEach(source -> counts.merge(source.getCluster(), 1L, Long::sum));

@@ -45,8 +45,8 @@ public final class IndexLookup {
     SortedMap<String, IndexInfo> result = lookup.plainIndices;
     if (result == null) {
       result = new TreeMap<>();
-      for (IndexInfo index : state.indicesByName().values()) {
-        if (index.getStream().isEmpty()) {
+      for (IndexInfo index : state.unfrozenIndices().values()) {
+        if (index.getStream().isEmpty() && ClusterState.isVisible(index)) {
           result.put(index.getName(), index);
         }
       }
@@ -65,7 +65,7 @@ public final class IndexLookup {
     IndexLookup lookup = getLookup(state);
     Boolean result = lookup.hasIncompleteIndex;
     if (result == null) {
-      result = lookup.indices.values().stream().anyMatch(IndexInfo::getIncomplete);
+      result = state.unfrozenIndices().values().stream().anyMatch(IndexInfo::getIncomplete);
       lookup.hasIncompleteIndex = result;
     }
     return result;

@@ -151,8 +151,12 @@ final class CompactionScheduler implements AutoCloseable {
 
   private synchronized void startDueCopies(List<ShardId> activeShards) {
     ClusterInfo cluster = context.metadata.getState().cluster();
+    // A frozen index changes its role with the epoch, and is in no delta.
     List<Long> conditions =
-        List.of((long) cluster.getFeatureLevel(), Completeness.getCompletionId(cluster));
+        List.of(
+            (long) cluster.getFeatureLevel(),
+            Completeness.getCompletionId(cluster),
+            cluster.getEpoch());
     if (!conditions.equals(checkedConditions)) {
       checkedConditions = conditions;
       context.copies.listAll().forEach(copy -> changedShards.add(copy.getShardId()));

@@ -125,6 +125,10 @@ final class CopyCompaction {
                   RunningTime.getMillis(state.cluster()) + lookup.delay().toMillis() + 1);
         }
       }
+      if (step instanceof CompactionStep.LogReset && copy.getWrites() == null) {
+        copy.requestWriter();
+        step = new CompactionStep.Wait(CompactionStep.Blocker.COPY);
+      }
       long term =
           state
               .shards()

@@ -6,6 +6,8 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.freeze.FrozenLogs;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.replication.CopyStatus;
@@ -97,6 +99,14 @@ final class HostedCopy implements ShardService.LocalCopy {
     return writes;
   }
 
+  /** Call it when a request finds no {@link #getWrites writes}, because the index may be frozen. */
+  void requestWriter() {
+    IndexInfo entry = context.metadata.getState().indices().get(shardId.indexUuid());
+    if (entry != null && FrozenLogs.isClosed(entry)) {
+      context.loop.execute(() -> context.protocol.getReplication().requestWriter(shardId));
+    }
+  }
+
   void setWrites(@Nullable PrimaryWrites newWrites) {
     writes = newWrites;
   }
@@ -156,6 +166,7 @@ final class HostedCopy implements ShardService.LocalCopy {
   public CompletableFuture<ShardWriteResponse> runOnWriter(long term, WriterTask task) {
     PrimaryWrites currentWrites = writes;
     if (currentWrites == null) {
+      requestWriter();
       return CompletableFuture.completedFuture(new ShardWriteResponse.Retry(false));
     }
     var write =

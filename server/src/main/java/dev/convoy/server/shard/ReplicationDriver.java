@@ -40,6 +40,11 @@ final class ReplicationDriver {
   private long catalogFreshAtNanos = CopyStatus.NEVER;
   private int recordedFeatureLevel;
 
+  /** A freshness that counts once the protocol has processed the state of that version. */
+  private long pendingFreshAtNanos = CopyStatus.NEVER;
+
+  private long pendingFreshVersion;
+
   /** {@code featureLevel} is the level with which {@code bootRecord} was written. */
   ReplicationDriver(
       ShardContext context,
@@ -114,10 +119,7 @@ final class ReplicationDriver {
   }
 
   void tick() {
-    long freshAtNanos = context.metadata.getCatalogFreshAtNanos();
-    if (context.metadata.getState().version() == context.protocol.getState().version()) {
-      catalogFreshAtNanos = freshAtNanos;
-    }
+    updateCatalogFreshness();
     context.protocol.getReplication().tick();
     context.memory.setWindowMemoryExhausted(
         context.protocol.getReplication().isWindowMemoryExhausted());
@@ -134,6 +136,19 @@ final class ReplicationDriver {
     context.directory.writeBootRecord(
         bootRecord.recordShutdown(context.protocol.getReplication()),
         context.protocol.getState().cluster());
+  }
+
+  private void updateCatalogFreshness() {
+    long processedVersion = context.protocol.getState().version();
+    if (pendingFreshVersion <= processedVersion) {
+      catalogFreshAtNanos = pendingFreshAtNanos;
+      pendingFreshAtNanos = context.metadata.getCatalogFreshAtNanos();
+      pendingFreshVersion = context.metadata.getState().version();
+    }
+    if (pendingFreshVersion <= processedVersion) {
+      catalogFreshAtNanos = pendingFreshAtNanos;
+    }
+    context.protocol.getReplication().recordStateFreshness(catalogFreshAtNanos);
   }
 
   private void publishDamagedCopies() {

@@ -131,7 +131,7 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
       ReadAdmission admission = metadata.createReadAdmission();
       Freshness freshness =
           admission.assessCatalog(
-              admission.state().indices().values().stream()
+              admission.state().unfrozenIndices().values().stream()
                   .anyMatch(index -> index.getIncomplete() || index.getMergePending()),
               new FreshnessPromise(Freshness.UNBOUNDED, creation.getAllowsPartial(), false));
       if (freshness.stalenessNanos() <= admission.nowNanos() - sinceNanos

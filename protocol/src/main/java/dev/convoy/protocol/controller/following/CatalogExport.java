@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
@@ -64,6 +66,10 @@ public final class CatalogExport {
           .forEach(update::addRemovedIndices);
     }
     delta.getIndicesList().stream()
+        .map(IndexInfo::getUuid)
+        .filter(uuid -> wasUnfrozen(base, state, uuid))
+        .forEach(update::addUnfrozenIndices);
+    delta.getIndicesList().stream()
         .filter(index -> isLeader ? !ClusterState.isDeleted(index) : index.hasFollow())
         .map(LocalSettings::removeOverrides)
         .forEach(update::addIndices);
@@ -82,12 +88,13 @@ public final class CatalogExport {
       ShardPlacement previous = base.shards().get(ShardId.fromKey(shard.getKey()));
       if (previous == null
           || base.findIndex(uuid) == null
+          || wasUnfrozen(base, state, uuid)
           || !exported.equals(exportShard(base, previous, reader))) {
         update.addShards(exported);
       }
     }
     if (delta.hasCluster() || !update.build().equals(MetadataDelta.getDefaultInstance())) {
-      update.setCluster(state.cluster().toBuilder().clearSettings());
+      update.setCluster(exportCluster(state));
       if (isLeader) {
         update
             .getClusterBuilder()
@@ -101,8 +108,7 @@ public final class CatalogExport {
 
   /** Returns the changes of {@code state} that {@code marks} do not cover, with their values. */
   public static MetadataDelta exportChanges(ClusterState state, Map<String, Long> marks) {
-    MetadataDelta.Builder update =
-        MetadataDelta.newBuilder().setCluster(state.cluster().toBuilder().clearSettings());
+    MetadataDelta.Builder update = MetadataDelta.newBuilder().setCluster(exportCluster(state));
     Set<@Nullable Resource> resources = new LinkedHashSet<>();
     Set<@Nullable IndexInfo> indices = new LinkedHashSet<>();
     for (CatalogChange change : state.changes().values()) {
@@ -130,7 +136,7 @@ public final class CatalogExport {
       }
     }
     // The leader must know of an unfollowed copy before it merges that copy's policy.
-    for (IndexInfo index : state.indices().values()) {
+    for (IndexInfo index : state.unfrozenIndices().values()) {
       Resource policy =
           index.getUnfollowIdsCount() == 0
               ? null
@@ -150,6 +156,21 @@ public final class CatalogExport {
         .filter(Objects::nonNull)
         .forEach(index -> update.addIndices(LocalSettings.removeOverrides(requireNonNull(index))));
     return update.build();
+  }
+
+  private static ClusterInfo.Builder exportCluster(ClusterState state) {
+    ClusterInfo.Builder cluster = state.cluster().toBuilder().clearSettings();
+    if (cluster.getFailover().hasFrozenFollow()) {
+      cluster.getFailoverBuilder().clearFrozenFollow();
+    }
+    return cluster;
+  }
+
+  /** A reader that has frozen the index has forgotten its upstreams. */
+  private static boolean wasUnfrozen(ClusterState base, ClusterState state, long uuid) {
+    IndexInfo before = base.indices().getOrDefault(uuid, IndexInfo.getDefaultInstance());
+    return FrozenLogs.isFrozen(before)
+        && !FrozenLogs.haveSameLogs(before, requireNonNull(state.indices().get(uuid)));
   }
 
   /** Omits the older generations unless an adoption inserted one among them. */

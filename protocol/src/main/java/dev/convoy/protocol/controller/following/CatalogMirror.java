@@ -6,6 +6,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
@@ -15,6 +16,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.catalog.Freezes;
 import dev.convoy.protocol.controller.catalog.Indices;
 import dev.convoy.protocol.controller.catalog.LocalSettings;
 import dev.convoy.protocol.controller.catalog.Streams;
@@ -30,6 +32,7 @@ import dev.convoy.protocol.controller.merge.IndexMerges;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.placement.DiskShares;
+import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
@@ -51,8 +54,12 @@ import org.jspecify.annotations.Nullable;
  * them change in one transaction, so a stream always has the leader's order and its write index.
  */
 public final class CatalogMirror {
+  /** No leader draws this id, so the entry is never taken for a copy of the leader's. */
+  private static final long RENAMED_FREEZE_ID = 2;
+
   private final Transaction transaction;
   private final MetadataDelta update;
+  private final OmittedIndices omitted;
   private final ClusterInfo leader;
   private final Predicate<String> isSelected;
   private final Map<Long, IndexInfo> updatedIndices = new LinkedHashMap<>();
@@ -60,7 +67,8 @@ public final class CatalogMirror {
   private final Set<ShardId> updatedShards = new HashSet<>();
   private final Set<String> streamsToPrune = new LinkedHashSet<>();
 
-  private CatalogMirror(Transaction transaction, MetadataDelta update) {
+  private CatalogMirror(Transaction transaction, MetadataDelta update, OmittedIndices omitted) {
+    this.omitted = omitted;
     this.transaction = transaction;
     this.update = update;
     this.leader = update.getCluster();
@@ -84,7 +92,7 @@ public final class CatalogMirror {
   /** Applies an update that the current leader exported in this cluster's epoch. */
   public static void apply(Transaction transaction, MetadataDelta update) {
     if (update.hasCluster()) {
-      new CatalogMirror(transaction, update).applyUpdate();
+      new CatalogMirror(transaction, update, OmittedIndices.NONE).applyUpdate();
     }
   }
 
@@ -93,9 +101,12 @@ public final class CatalogMirror {
    * FeatureLevel#SAFETY_RULES} stores another tag, so that its next poll gets the snapshot from
    * which {@link FollowedNames} starts.
    */
-  public static void applyWithTag(Transaction transaction, MetadataDelta update, long versionTag) {
+  public static void applyWithTag(
+      Transaction transaction, MetadataDelta update, OmittedIndices omitted, long versionTag) {
     boolean recordedNames = FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster());
-    apply(transaction, update);
+    if (update.hasCluster()) {
+      new CatalogMirror(transaction, update, omitted).applyUpdate();
+    }
     boolean needsSnapshot =
         !recordedNames
             && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
@@ -117,16 +128,24 @@ public final class CatalogMirror {
     transaction.removeChanges(
         isSnapshot ? transaction.getState().changes().keySet() : update.getRemovedChangesList());
     update.getChangesList().forEach(transaction::putChange);
-    for (IndexInfo index : listDeletedIndices(isSnapshot)) {
+    // A delta can list another copy of an index that was kept because the leader may adopt it.
+    List<Long> candidateUuids =
+        isSnapshot
+            ? omitted.listOtherUuids(transaction.getState())
+            : Stream.concat(
+                    update.getRemovedIndicesList().stream(), updatedIndices.keySet().stream())
+                .distinct()
+                .toList();
+    for (IndexInfo index : listDeletedIndices(candidateUuids)) {
       transaction.removeIndex(index);
       IndexMerges.removeFromTarget(transaction, index);
       streamsToPrune.add(index.getStream());
     }
+    updateFrozenRole(
+        Stream.concat(candidateUuids.stream(), update.getUnfrozenIndicesList().stream()).toList());
     updatedIndices.values().forEach(this::updateExistingIndex);
     streamsToPrune.forEach(name -> Streams.pruneIndices(transaction, name));
-    if (isSnapshot || !Leadership.hasGroup(leader)) {
-      resolveRetainedDeletions(isSnapshot);
-    }
+    resolveRetainedDeletions(isSnapshot);
     updatedIndices.values().stream()
         .filter(index -> index.getStream().isEmpty() && isNew(index.getUuid()))
         .sorted(Comparator.comparing(index -> !ClusterState.isVisible(index)))
@@ -229,21 +248,38 @@ public final class CatalogMirror {
     }
     if (Stream.concat(update.getResourcesList().stream(), update.getRemovedResourcesList().stream())
         .anyMatch(RetentionGuard::affectsRetention)) {
+      Predicate<IndexInfo> isLocal = index -> !index.hasFollow();
       new RetentionGuard(transaction, state)
-          .preserveRetention(index -> !index.hasFollow(), template -> !template.getFollowed());
+          .preserveRetention(
+              state.unfrozenIndices().values().stream().filter(isLocal).toList(),
+              template -> !template.getFollowed(),
+              isLocal);
     }
   }
 
-  private List<IndexInfo> listDeletedIndices(boolean isSnapshot) {
+  /** Marks the frozen indices as listed in this epoch, after unfreezing those that are not. */
+  private void updateFrozenRole(List<Long> candidateUuids) {
+    for (long uuid : candidateUuids) {
+      IndexInfo index = findFollowedIndex(uuid);
+      if (index != null && FrozenLogs.isClosed(index) && !updatedIndices.containsKey(uuid)) {
+        Freezes.unfreezeIndex(transaction, index);
+      }
+    }
+    if (Capability.FROZEN_GENERATIONS.isActive(transaction.getCluster())) {
+      transaction.updateCluster(
+          cluster ->
+              cluster
+                  .getFailoverBuilder()
+                  .getFrozenFollowBuilder()
+                  .setRemoteCluster(leader.getName())
+                  .setListedEpoch(leader.getEpoch()));
+    }
+  }
+
+  private List<IndexInfo> listDeletedIndices(List<Long> candidateUuids) {
     List<IndexInfo> deleted = new ArrayList<>();
-    // A delta can list another copy of an index that was kept because the leader may adopt it.
-    for (long uuid :
-        isSnapshot
-            ? transaction.getState().indices().keySet()
-            : Stream.concat(
-                    update.getRemovedIndicesList().stream(), updatedIndices.keySet().stream())
-                .distinct()
-                .toList()) {
+
+    for (long uuid : candidateUuids) {
       IndexInfo index = findFollowedIndex(uuid);
       IndexInfo remote = updatedIndices.get(uuid);
       if (index != null
@@ -303,7 +339,7 @@ public final class CatalogMirror {
     Map<String, Long> marks = state.cluster().getCatalog().getSeenVersionsMap();
     return CatalogMarks.coversReader(leader.getCatalog(), state.cluster().getName(), marks)
         ? List.of()
-        : state.indices().values().stream()
+        : state.unfrozenIndices().values().stream()
             .filter(this::isForgotten)
             .map(IndexInfo::getOrigin)
             .filter(origin -> CatalogMarks.covers(marks, origin))
@@ -313,17 +349,26 @@ public final class CatalogMirror {
   private void updateExistingIndex(IndexInfo remote) {
     IndexInfo local = findFollowedIndex(remote.getUuid());
     if (local != null
+        && !FrozenLogs.haveSameVersion(local, remote)
         && (!ClusterState.isDeleted(local) || canFollowStream(remote.getStream()))
         && (!ClusterState.isVisible(remote)
             || (ClusterState.isVisible(local) && local.getName().equals(remote.getName()))
             || releaseName(remote.getName()))) {
-      Indices.replace(transaction, local, toFollowedIndex(remote, local));
+      IndexInfo followed = toFollowedIndex(remote, local);
+      Indices.replace(transaction, local, followed);
+      if (FrozenLogs.isClosed(local) && !local.getFrozenLogs().equals(followed.getFrozenLogs())) {
+        ShardReconciler.startTerms(transaction, followed);
+      }
       if (local.getMergedInto() != remote.getMergedInto()) {
         IndexMerges.removeFromTarget(transaction, local);
       }
       if (!local.getStream().equals(remote.getStream())) {
         streamsToPrune.add(local.getStream());
       }
+    } else if (local != null
+        && FrozenLogs.isClosed(local)
+        && !FrozenLogs.haveSameVersion(local, remote)) {
+      Freezes.unfreezeIndex(transaction, local);
     }
   }
 
@@ -355,8 +400,9 @@ public final class CatalogMirror {
     }
   }
 
-  private void mirrorStream(StreamInfo remote) {
-    StreamInfo local = transaction.getState().streams().get(remote.getName());
+  private void mirrorStream(StreamInfo listed) {
+    StreamInfo local = transaction.getState().streams().get(listed.getName());
+    StreamInfo remote = local == null ? listed : omitKnownGenerations(listed, local);
     boolean isComplete =
         remote.getIndexUuidsList().stream()
             .allMatch(uuid -> findFollowedIndex(uuid) != null || isNew(uuid));
@@ -391,8 +437,25 @@ public final class CatalogMirror {
             .build());
   }
 
+  /** Spares a snapshot the lookups of the generations with which both streams begin. */
+  private static StreamInfo omitKnownGenerations(StreamInfo remote, StreamInfo local) {
+    List<Long> uuids = remote.getIndexUuidsList();
+    int knownCount = local.getIndexUuidsCount();
+    if (remote.getAppendedOnly()
+        || knownCount > uuids.size()
+        || !uuids.subList(0, knownCount).equals(local.getIndexUuidsList())) {
+      return remote;
+    }
+    return remote.toBuilder()
+        .clearIndexUuids()
+        .addAllIndexUuids(uuids.subList(knownCount, uuids.size()))
+        .setAppendedOnly(true)
+        .build();
+  }
+
   private void mirrorPrimary(ShardPlacement remote) {
-    if (findFollowedIndex(remote.getKey().getIndexUuid()) != null) {
+    IndexInfo index = findFollowedIndex(remote.getKey().getIndexUuid());
+    if (index != null && !FrozenLogs.isFrozen(index)) {
       ShardPlacement.Builder shard =
           transaction.getShard(ShardId.fromKey(remote.getKey())).toBuilder();
       if (remote.hasUpstream()) {
@@ -411,7 +474,10 @@ public final class CatalogMirror {
     IndexInfo holder = transaction.getState().indicesByName().get(name);
     if (holder != null && holder.hasFollow()) {
       transaction.putIndex(
-          holder.toBuilder().setName(Names.formatRecoveredName(name, holder.getOrigin())).build());
+          holder.toBuilder()
+              .setName(Names.formatRecoveredName(name, holder.getOrigin()))
+              .setFreezeId(holder.getFreezeId() == 0 ? 0 : RENAMED_FREEZE_ID)
+              .build());
     }
     return !Names.isUsed(transaction.getState(), name);
   }
@@ -438,6 +504,14 @@ public final class CatalogMirror {
         .setRemoteCluster(leader.getName())
         .setListedEpoch(leader.getEpoch())
         .setPaused(predecessor.getFollow().getPaused());
+    if (!FrozenLogs.isFinal(remote)) {
+      FrozenLogs.clearRecord(index);
+    } else if (predecessor.getUuid() == remote.getUuid()
+        && predecessor.getFrozenLogs().equals(remote.getFrozenLogs())) {
+      predecessor.getUnconfirmedShardsList().forEach(index::addUnconfirmedShards);
+    } else {
+      FrozenLogs.clearConfirmations(index);
+    }
     return LocalSettings.inherit(index, predecessor).build();
   }
 }

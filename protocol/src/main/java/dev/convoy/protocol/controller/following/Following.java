@@ -5,6 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.CatalogInfoOrBuilder;
 import dev.convoy.model.proto.ClusterInfo;
@@ -16,6 +17,7 @@ import dev.convoy.model.proto.SetFollowPaused;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.Unfollow;
+import dev.convoy.protocol.controller.catalog.Freezes;
 import dev.convoy.protocol.controller.catalog.Indices;
 import dev.convoy.protocol.controller.catalog.LocalSettings;
 import dev.convoy.protocol.controller.catalog.Resources;
@@ -127,6 +129,7 @@ public final class Following {
                 .clearVotedEpoch()
                 .clearVotedFor()
                 .clearUnadoptedClusters());
+    Freezes.unfreezeAll(transaction);
     transaction.removeChanges(transaction.getState().changes().keySet());
     transaction.updateCluster(cluster -> resetCatalog(cluster.setLeader(remoteCluster), ""));
   }
@@ -150,7 +153,7 @@ public final class Following {
     if (isFollowingMember) {
       offerIndices(
           transaction,
-          transaction.getState().indices().values().stream()
+          transaction.getState().unfrozenIndices().values().stream()
               .filter(index -> !index.hasFollow())
               .toList());
     }
@@ -308,6 +311,7 @@ public final class Following {
     boolean isTailSource =
         Stream.concat(
                 Stream.of(index), index.getMergedUuidsList().stream().map(transaction::getIndex))
+            .filter(part -> !FrozenLogs.isFrozen(part))
             .flatMap(part -> transaction.listShards(part).stream())
             .anyMatch(
                 shard -> !shard.hasUpstream() && shard.getImportedEpoch() != cluster.getEpoch());
@@ -328,7 +332,8 @@ public final class Following {
       Transaction transaction, IndexInfo index, List<RemoteShard> tailSources) {
     transaction.putIndex(
         LocalSettings.keepAcrossRoles(
-            transaction.getIndex(index.getUuid()), PendingDeletions.clearChecks(index)));
+            transaction.getIndex(index.getUuid()),
+            FrozenLogs.clearRecord(PendingDeletions.clearChecks(index).toBuilder()).build()));
     for (ShardPlacement shard : transaction.listShards(index)) {
       transaction.putShard(
           ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary())
@@ -346,11 +351,9 @@ public final class Following {
    * writes only in the epoch in which its term began.
    */
   public static void startLocalTerms(Transaction transaction) {
-    for (IndexInfo index : transaction.getState().indices().values()) {
+    for (IndexInfo index : transaction.getState().unfrozenIndices().values()) {
       if (!index.hasFollow()) {
-        for (ShardPlacement shard : transaction.listShards(index)) {
-          transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary()));
-        }
+        ShardReconciler.startTerms(transaction, index);
       }
     }
   }

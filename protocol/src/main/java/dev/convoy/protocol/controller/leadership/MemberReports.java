@@ -5,6 +5,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Member;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.Revocations;
 import dev.convoy.protocol.controller.merge.TailSources;
 import dev.convoy.protocol.controller.state.Lists;
@@ -224,8 +225,9 @@ public final class MemberReports {
 
   static void cancelRequest(Transaction transaction, String member) {
     stopAwaitingCatalog(transaction, member);
-    for (ShardId shardId : transaction.getState().shards().keySet()) {
-      TailSources.remove(transaction, transaction.getShard(shardId), member);
+    for (ShardPlacement shard : transaction.getState().listUnfrozenShards()) {
+      TailSources.remove(
+          transaction, transaction.getShard(ShardId.fromKey(shard.getKey())), member);
     }
   }
 

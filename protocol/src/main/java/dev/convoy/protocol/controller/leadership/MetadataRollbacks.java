@@ -6,6 +6,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataHistory;
 import dev.convoy.model.proto.MetadataPosition;
 import dev.convoy.model.proto.RecordOrphanedIndices;
+import dev.convoy.protocol.controller.catalog.Freezes;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
 
@@ -191,6 +192,8 @@ public final class MetadataRollbacks {
             transaction.getCluster().getHistory().getAcceptanceNumber() + 1,
             transaction.getNowMillis());
     transaction.updateCluster(cluster -> cluster.getHistoryBuilder().setAcceptanceNumber(number));
+    // The disks may hold writes from after an unfreeze that the controllers have lost.
+    Freezes.unfreezeAll(transaction);
     BootPositions.cancelChecks(transaction);
   }
 }

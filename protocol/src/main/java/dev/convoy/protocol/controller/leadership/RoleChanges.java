@@ -2,7 +2,9 @@ package dev.convoy.protocol.controller.leadership;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.RetryWindow;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RoleChange;
@@ -23,7 +25,8 @@ import java.util.List;
 /**
  * Gives each index its role in a new epoch. The indices that creates go to, and local ones, change
  * with the epoch. The older generations of streams follow in bounded batches, so that their number
- * does not delay writes. No catalog is exchanged until the last batch.
+ * does not delay writes. No catalog is exchanged until the last batch. Frozen generations do not
+ * change: they share one role, which the cluster stores.
  */
 public final class RoleChanges {
   private static final int MAX_SHARDS_PER_BATCH = 500;
@@ -42,7 +45,7 @@ public final class RoleChanges {
     RoleChange change = transaction.getCluster().getFailover().getRoleChange();
     int shardCount = 0;
     for (IndexInfo index :
-        transaction.getState().indices().tailMap(change.getNextIndexUuid()).values()) {
+        transaction.getState().unfrozenIndices().tailMap(change.getNextIndexUuid()).values()) {
       if (shardCount >= MAX_SHARDS_PER_BATCH) {
         recordProgress(transaction, change, index.getUuid());
         return;
@@ -71,9 +74,10 @@ public final class RoleChanges {
       Aliases.removeLocalTargets(transaction);
       MergedRetention.protectFollowedIndices(transaction);
     }
+    changeFrozenRole(transaction);
     ClusterState state = transaction.getState();
     List<IndexInfo> writeTargets = new ArrayList<>();
-    state.indices().values().stream()
+    state.unfrozenIndices().values().stream()
         .filter(index -> index.getStream().isEmpty())
         .forEach(writeTargets::add);
     for (StreamInfo stream : state.streams().values()) {
@@ -86,13 +90,33 @@ public final class RoleChanges {
         writeTargets.add(writeIndex);
       }
     }
+    writeTargets.removeIf(FrozenLogs::isFrozen);
     for (IndexInfo index : writeTargets) {
       if (needsChange(state.cluster(), change, index)) {
         changeRole(transaction, change, index);
       }
     }
-    if (writeTargets.size() < state.indices().size()) {
+    if (writeTargets.size() < state.unfrozenIndices().size()) {
       recordProgress(transaction, change, Long.MIN_VALUE);
+    }
+  }
+
+  /** Returns whether {@code index} has yet to be given its role in the current epoch. */
+  public static boolean precedesEpoch(ClusterInfo cluster, IndexInfo index) {
+    return Math.max(index.getRoleEpoch(), index.getOrigin().getEpoch()) < cluster.getEpoch();
+  }
+
+  private static void changeFrozenRole(Transaction transaction) {
+    ClusterInfo current = transaction.getCluster();
+    if (Leadership.isLeader(current)) {
+      transaction.updateCluster(cluster -> cluster.getFailoverBuilder().clearFrozenFollow());
+    } else if (Capability.FROZEN_GENERATIONS.isActive(current)) {
+      transaction.updateCluster(
+          cluster ->
+              cluster
+                  .getFailoverBuilder()
+                  .getFrozenFollowBuilder()
+                  .setRemoteCluster(current.getLeader()));
     }
   }
 
@@ -106,7 +130,7 @@ public final class RoleChanges {
 
   /** A local index of a cluster that remains a follower keeps its role. */
   private static boolean needsChange(ClusterInfo cluster, RoleChange change, IndexInfo index) {
-    return Math.max(index.getRoleEpoch(), index.getOrigin().getEpoch()) < cluster.getEpoch()
+    return precedesEpoch(cluster, index)
         && (index.hasFollow() || change.getWasLeader() || Leadership.isLeader(cluster));
   }
 

@@ -41,10 +41,12 @@ public final class UnfollowedIndexGuard {
     if (Leadership.isLeader(cluster) || cluster.getFailover().getRoleChange().getWasLeader()) {
       return List.of();
     }
-    return state.indicesByName().values().stream()
+    return state.unfrozenIndices().values().stream()
+        .filter(ClusterState::isVisible)
         .filter(UnfollowedIndexGuard::isUnfollowed)
         .map(ClusterState::getAccessName)
         .distinct()
+        .sorted()
         .limit(MAX_REPORTED_NAME_COUNT)
         .toList();
   }

@@ -57,7 +57,10 @@ final class LocalPolicyRepair {
             MetadataDelta.newBuilder().setVersion(state.version()).addResources(replaced).build());
     new RetentionGuard(transaction, intended)
         .preserveRetention(
-            isLocal.and(index -> !isLeader || !RetentionGuard.hasUsersPolicy(state, index)),
+            intended.indices().values().stream()
+                .filter(isLocal)
+                .filter(index -> !isLeader || !RetentionGuard.hasUsersPolicy(state, index))
+                .toList(),
             template -> !isLeader && !template.getFollowed(),
             isLocal);
   }

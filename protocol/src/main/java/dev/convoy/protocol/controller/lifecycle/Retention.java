@@ -15,6 +15,8 @@ import dev.convoy.protocol.controller.restore.DeletedIndices;
 import dev.convoy.protocol.controller.state.DeadlineQueue;
 import dev.convoy.protocol.controller.state.Transaction;
 import dev.convoy.protocol.failover.CatalogLeases;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
  */
 public final class Retention {
   private static final int MAX_DELETIONS_PER_TICK = 200;
+  private static final int MAX_RECOMPUTED_DEADLINES_PER_TICK = 10_000;
   private static final long DELAYED_EXPIRY_RETRY_MILLIS = 1_000;
 
   /** An isolated voter takes events after a rollover, until its catalog lease has ended. */
@@ -32,12 +35,20 @@ public final class Retention {
       TimeUnit.NANOSECONDS.toMillis(CatalogLeases.DURATION_NANOS) + 1_000;
 
   private final DeadlineQueue<Long> deadlines = new DeadlineQueue<>();
+  private ClusterState committedState;
   private LifecyclePolicies policies;
   private long unverifiedSince;
   private UnfencedLeaders unfencedLeaders;
   private boolean isCatalogRepaired;
+  private boolean followsFrozenIndices;
+
+  /**
+   * The indices whose deadline may be outdated. A due one is checked again, so that only delays it.
+   */
+  private Iterator<Long> outdatedUuids = Collections.emptyIterator();
 
   public Retention(ClusterState state) {
+    committedState = state;
     policies = new LifecyclePolicies(state);
     unfencedLeaders = UnfencedLeaders.of(state.cluster());
     updateAllDeadlines(state);
@@ -59,11 +70,13 @@ public final class Retention {
 
   /** Call it with every delta and the state after it. */
   public void trackChanges(ClusterState state, MetadataDelta delta) {
+    committedState = state;
     if (Stream.concat(delta.getResourcesList().stream(), delta.getRemovedResourcesList().stream())
             .anyMatch(resource -> resource.getKind() == Resource.Kind.LIFECYCLE_POLICY)
         || (unverifiedSince != 0 && delta.getChangesCount() > 0)
         || (delta.hasCluster()
             && (state.cluster().getLeadership().getCatalogUnverifiedSince() != unverifiedSince
+                || state.cluster().getFailover().hasFrozenFollow() != followsFrozenIndices
                 || !UnfencedLeaders.of(state.cluster()).equals(unfencedLeaders)))) {
       policies = new LifecyclePolicies(state);
       unfencedLeaders = UnfencedLeaders.of(state.cluster());
@@ -74,6 +87,11 @@ public final class Retention {
   }
 
   public void deleteExpiredIndices(Transaction transaction) {
+    for (int count = 0;
+        count < MAX_RECOMPUTED_DEADLINES_PER_TICK && outdatedUuids.hasNext();
+        count++) {
+      updateDeadline(committedState, outdatedUuids.next());
+    }
     if (transaction.isCatalogBlocked()) {
       return;
     }
@@ -125,7 +143,8 @@ public final class Retention {
 
   private void updateAllDeadlines(ClusterState state) {
     unverifiedSince = state.cluster().getLeadership().getCatalogUnverifiedSince();
-    state.indices().keySet().forEach(uuid -> updateDeadline(state, uuid));
+    followsFrozenIndices = state.cluster().getFailover().hasFrozenFollow();
+    outdatedUuids = state.indices().keySet().iterator();
   }
 
   private void updateDeadline(ClusterState state, long uuid) {

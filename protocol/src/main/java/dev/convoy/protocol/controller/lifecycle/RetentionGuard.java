@@ -84,7 +84,10 @@ public final class RetentionGuard {
    */
   public void preserveRetention(
       Predicate<IndexInfo> isProtectedIndex, Predicate<Resource> isProtectedTemplate) {
-    preserveRetention(isProtectedIndex, isProtectedTemplate, isProtectedIndex);
+    preserveRetention(
+        former.indices().values().stream().filter(isProtectedIndex).toList(),
+        isProtectedTemplate,
+        isProtectedIndex);
   }
 
   /**
@@ -93,12 +96,11 @@ public final class RetentionGuard {
    * @param isProtectedStream selects, by its write index, a stream's later generations
    */
   public void preserveRetention(
-      Predicate<IndexInfo> isProtectedIndex,
+      List<IndexInfo> protectedIndices,
       Predicate<Resource> isProtectedTemplate,
       Predicate<IndexInfo> isProtectedStream) {
-    former.indices().values().stream()
-        .filter(isProtectedIndex)
-        .forEach(index -> preserveIndex(index.getUuid(), getEffectivePolicyName(former, index)));
+    protectedIndices.forEach(
+        index -> preserveIndex(index.getUuid(), getEffectivePolicyName(former, index)));
     for (Resource.Kind kind :
         List.of(Resource.Kind.COMPONENT_TEMPLATE, Resource.Kind.INDEX_TEMPLATE)) {
       former.listResources(kind).stream()

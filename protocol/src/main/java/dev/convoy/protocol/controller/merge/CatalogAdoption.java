@@ -3,13 +3,16 @@ package dev.convoy.protocol.controller.merge;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.VersionVector;
+import dev.convoy.protocol.controller.catalog.Freezes;
 import dev.convoy.protocol.controller.following.CatalogExport;
+import dev.convoy.protocol.controller.following.OmittedIndices;
 import dev.convoy.protocol.controller.leadership.Incarnations;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
@@ -23,7 +26,7 @@ import java.util.Set;
 /**
  * Merges a member's {@link CatalogExport} into the leader's catalog: first its changes, then the
  * indices that never arrived here, and last its marks. The member becomes a tail source of every
- * shard that it has.
+ * shard that it has, unless both have frozen the same logs.
  */
 public final class CatalogAdoption {
   private CatalogAdoption() {}
@@ -47,21 +50,27 @@ public final class CatalogAdoption {
    *     afterwards
    */
   public static boolean apply(Transaction transaction, MetadataDelta update) {
+    return apply(transaction, update, OmittedIndices.NONE);
+  }
+
+  /** As the other overload. The leader must still have every index of {@code omitted}. */
+  public static boolean apply(
+      Transaction transaction, MetadataDelta update, OmittedIndices omitted) {
     String member = update.getCluster().getName();
     boolean isApplied = true;
     if (update.getBaseVersion() == 0
         && transaction.getCluster().getFailover().getUnadoptedClustersList().contains(member)) {
       RetainedDeletions.releaseReplacedIndices(transaction, update);
       ClusterState reported =
-          RetainedDeletions.omitOtherCopies(
-              ClusterState.EMPTY.apply(update.toBuilder().clearShards().build()),
-              transaction.getState());
+          RetainedDeletions.omitOtherCopies(omitted.expandSnapshot(update), transaction.getState());
       ClusterState source = reported.omitDeletedIndices();
       if (UnfollowedCopies.awaitsJoin(transaction, source)) {
         // With a tail address, the unfollowed copy would be recovered into the hidden index.
         return false;
       }
-      isApplied = mergeCatalog(transaction, source, reported);
+      List<Long> listedUuids =
+          update.getIndicesList().stream().map(IndexInfo::getUuid).sorted().toList();
+      isApplied = mergeCatalog(transaction, source, reported, listedUuids, omitted);
     } else if (lacksAwaitedIndex(transaction.getState(), member, update)) {
       MemberReports.requestReport(transaction, member);
     }
@@ -74,21 +83,26 @@ public final class CatalogAdoption {
    * adopted, but one that the leader still has gets its tail and the fields of that tail.
    */
   private static boolean mergeCatalog(
-      Transaction transaction, ClusterState source, ClusterState reported) {
+      Transaction transaction,
+      ClusterState source,
+      ClusterState reported,
+      List<Long> listedUuids,
+      OmittedIndices omitted) {
     // Earlier releases promoted a follower without this step.
     IndexMerges.releaseOrphans(transaction);
     UnfollowedCopies.releaseHiddenIndices(transaction, source);
+    unfreezeDifferingIndices(transaction, reported, listedUuids);
     mergeChanges(transaction, source);
-    var adoption = new IndexAdoption(transaction, source);
+    var adoption = new IndexAdoption(transaction, source, listedUuids);
     List<Long> retainedUuids =
         transaction.getState().listDeletedIndices().stream().map(IndexInfo::getUuid).toList();
     ClusterState shared =
         reported.apply(MetadataDelta.newBuilder().addAllRemovedIndices(retainedUuids).build());
-    new IndexAdoption(transaction, shared).mergeSharedIndices();
+    new IndexAdoption(transaction, shared, listedUuids).mergeSharedIndices();
     adoption.deleteExpiredPredecessors();
     boolean isDeferred = adoption.awaitsDeletion();
     // Each retry would otherwise add a tail for which the pending deletion waits.
-    updateTailSources(transaction, reported, !isDeferred);
+    updateTailSources(transaction, reported, omitted, !isDeferred);
     if (isDeferred) {
       return false;
     }
@@ -104,11 +118,25 @@ public final class CatalogAdoption {
         source.indices().keySet().stream()
             .filter(uuid -> !before.indices().containsKey(uuid))
             .toList());
-    DisputedRetention.holdAdoptedIndices(transaction, before, source);
+    DisputedRetention.holdAdoptedIndices(transaction, before, source, adoption.listMissingUuids());
     MergedRetention.protectAdoptedTemplates(transaction, before, source);
     mergeMarks(transaction, source.cluster());
     MemberReports.onCatalogMerged(transaction, source.cluster());
     return true;
+  }
+
+  private static void unfreezeDifferingIndices(
+      Transaction transaction, ClusterState reported, List<Long> listedUuids) {
+    for (long uuid : listedUuids) {
+      IndexInfo local = transaction.getState().indices().get(uuid);
+      IndexInfo remote = reported.indices().get(uuid);
+      if (local != null
+          && remote != null
+          && FrozenLogs.isClosed(local)
+          && !FrozenLogs.haveSameLogs(local, remote)) {
+        Freezes.unfreezeIndex(transaction, local);
+      }
+    }
   }
 
   /** Gives each index that was retained in {@code before} the fields and ranges of its own tail. */
@@ -117,7 +145,8 @@ public final class CatalogAdoption {
     before.listDeletedIndices().stream()
         .filter(retained -> transaction.getState().findIndex(retained.getUuid()) != null)
         .forEach(revived::addIndices);
-    new IndexAdoption(transaction, ClusterState.EMPTY.apply(revived.build())).mergeSharedIndices();
+    ClusterState source = ClusterState.EMPTY.apply(revived.build());
+    new IndexAdoption(transaction, source, source.indices().keySet()).mergeSharedIndices();
   }
 
   /** Returns whether the member has lost, since its report, an index whose tail is awaited. */
@@ -126,7 +155,7 @@ public final class CatalogAdoption {
     Set<Long> uuids =
         new HashSet<>(
             update.getBaseVersion() == 0
-                ? state.indices().keySet()
+                ? state.unfrozenIndices().keySet()
                 : update.getRemovedIndicesList());
     update.getIndicesList().forEach(index -> uuids.remove(index.getUuid()));
     return uuids.stream()
@@ -169,18 +198,22 @@ public final class CatalogAdoption {
   }
 
   private static void updateTailSources(
-      Transaction transaction, ClusterState source, boolean addsSources) {
+      Transaction transaction, ClusterState source, OmittedIndices omitted, boolean addsSources) {
     String member = source.cluster().getName();
     // Without proofs of epochs, only the indices' flags show that a rebuilt leader lost its tail.
     boolean keepsIncomplete =
         !FeatureLevel.BRANCHES.isActive(transaction.getCluster())
             && source.cluster().getCatalog().getJoinedEpoch()
                 == transaction.getCluster().getEpoch();
-    for (ShardId shardId : transaction.getState().shards().keySet()) {
+    for (ShardPlacement listed : transaction.getState().listUnfrozenShards()) {
+      ShardId shardId = ShardId.fromKey(listed.getKey());
       ShardPlacement shard = transaction.getShard(shardId);
       int position = TailSources.findSource(shard, member);
       IndexInfo index = transaction.getState().findIndex(shardId.indexUuid());
-      if (index != null && source.indices().containsKey(index.getUuid())) {
+      // An omitted index may have been unfrozen since the request, but only here.
+      if (index != null
+          && source.indices().containsKey(index.getUuid())
+          && !omitted.includesIndex(index.getUuid())) {
         if (addsSources && !index.getStream().isEmpty() && !index.getMayHaveDuplicates()) {
           transaction.putIndex(index.toBuilder().setMayHaveDuplicates(true).build());
         }

@@ -88,7 +88,7 @@ public final class DeferredJoins {
   static List<IndexInfo> listIndices(ClusterState state) {
     return RoleChanges.isPending(state.cluster())
         ? List.of()
-        : state.indices().values().stream()
+        : state.unfrozenIndices().values().stream()
             .filter(IndexInfo::getIsJoinDeferred)
             .filter(hidden -> state.indices().containsKey(hidden.getMergedInto()))
             .toList();

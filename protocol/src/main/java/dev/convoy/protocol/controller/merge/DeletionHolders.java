@@ -35,7 +35,7 @@ public final class DeletionHolders {
       return;
     }
     List<ShardPlacement> waitingShards =
-        state.indices().values().stream()
+        state.unfrozenIndices().values().stream()
             .filter(IndexInfo::hasPendingDeletion)
             .flatMap(index -> streamShards(transaction, index))
             .filter(

@@ -1,5 +1,7 @@
 package dev.convoy.protocol.controller.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
@@ -12,8 +14,10 @@ import dev.convoy.protocol.controller.lifecycle.RetentionHolds;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -52,29 +56,44 @@ final class DisputedRetention {
    * Judges the indices that the leader had {@code before} it merged the changes of {@code source}.
    */
   static void holdOwnIndices(Transaction transaction, ClusterState before, ClusterState source) {
+    var retention = new DisputedRetention(transaction, before, source);
     // A restored leader's write index is known, but takes events that belong in a later generation.
-    new DisputedRetention(transaction, before, source)
-        .holdIndices(
-            _ -> true,
-            index ->
-                MergedRetention.mayLackDespiteMarks(source, transaction.getState(), index)
-                    || !CatalogMarks.covers(getMarks(source), index.getOrigin())
-                    || Streams.isWriteIndex(before, index));
+    retention.holdIndices(
+        retention.mayDiffer() ? before.indices().keySet() : List.of(),
+        index ->
+            MergedRetention.mayLackDespiteMarks(source, transaction.getState(), index)
+                || !CatalogMarks.covers(getMarks(source), index.getOrigin())
+                || Streams.isWriteIndex(before, index));
   }
 
   /** Judges the indices of {@code source} that the leader has adopted since {@code before}. */
   static void holdAdoptedIndices(
-      Transaction transaction, ClusterState before, ClusterState source) {
+      Transaction transaction,
+      ClusterState before,
+      ClusterState source,
+      Collection<Long> missingUuids) {
     new DisputedRetention(transaction, source, before)
-        .holdIndices(index -> !before.indices().containsKey(index.getUuid()), _ -> true);
+        .holdIndices(
+            missingUuids.stream().filter(uuid -> !before.indices().containsKey(uuid)).toList(),
+            _ -> true);
   }
 
-  private void holdIndices(
-      Predicate<IndexInfo> isCandidate, Predicate<IndexInfo> isUnknownToOther) {
+  /** Returns false if the merge has changed nothing, and the other catalog has no unseen change. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean mayDiffer() {
+    return holder.state.indexTable() != merged.state.indexTable()
+        || !holder.state.resources().equals(merged.state.resources())
+        || hasUnseenTemplate
+        || !unseenPolicyNames.isEmpty()
+        || !uuidsWithUnseenPolicyName.isEmpty();
+  }
+
+  private void holdIndices(Collection<Long> uuids, Predicate<IndexInfo> isUnknownToOther) {
     int heldCount = 0;
-    for (IndexInfo index : holder.state.indices().values()) {
-      IndexInfo entry = merged.state.findIndex(index.getUuid());
-      if (entry == null || !isCandidate.test(index)) {
+    for (long uuid : uuids) {
+      IndexInfo index = requireNonNull(holder.state.indices().get(uuid));
+      IndexInfo entry = merged.state.findIndex(uuid);
+      if (entry == null) {
         continue;
       }
       long millis = merged.getRetentionMillis(entry);

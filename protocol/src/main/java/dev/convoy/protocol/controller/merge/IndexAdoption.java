@@ -5,6 +5,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
@@ -32,11 +33,13 @@ import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,17 +58,24 @@ final class IndexAdoption {
   private final ClusterState source;
   private final String member;
 
+  /** The entries of {@link #source} that may differ from the leader's. */
+  private final List<IndexInfo> listedIndices;
+
   /** By UUID, as the member exported them apart from their pending deletions. */
   private final Map<Long, IndexInfo> missingIndices = new LinkedHashMap<>();
 
   /** Generations share mappings, so each distinct pair is merged once. */
   private final Map<List<String>, String> mergedMappings = new HashMap<>();
 
-  IndexAdoption(Transaction transaction, ClusterState source) {
+  IndexAdoption(Transaction transaction, ClusterState source, Collection<Long> listedUuids) {
+    listedIndices =
+        listedUuids.stream()
+            .flatMap(uuid -> Stream.ofNullable(source.indices().get(uuid)))
+            .toList();
     this.transaction = transaction;
     this.source = source;
     member = source.cluster().getName();
-    for (IndexInfo remote : source.indices().values()) {
+    for (IndexInfo remote : listedIndices) {
       IndexInfo local = transaction.getState().indices().get(remote.getUuid());
       if (local == null
           || RetainedDeletions.mayBeRevived(
@@ -145,9 +155,14 @@ final class IndexAdoption {
     return false;
   }
 
+  Set<Long> listMissingUuids() {
+    return missingIndices.keySet();
+  }
+
   void mergeSharedIndices() {
-    for (IndexInfo remote : source.indices().values()) {
-      if (transaction.getState().indices().containsKey(remote.getUuid())) {
+    for (IndexInfo remote : listedIndices) {
+      IndexInfo local = transaction.getState().indices().get(remote.getUuid());
+      if (local != null && !FrozenLogs.haveSameVersion(local, remote)) {
         mergeMapping(remote.getUuid(), remote);
         IndexAges.mergeAges(transaction, remote.getUuid(), source.cluster(), remote);
         Generations.mergeTimeRanges(transaction, remote);
@@ -162,7 +177,7 @@ final class IndexAdoption {
   }
 
   void adoptIndices() {
-    source.indices().values().forEach(this::renewJoinBranch);
+    listedIndices.forEach(this::renewJoinBranch);
     if (missingIndices.values().stream().anyMatch(this::mayHaveBeenDeclined)) {
       ClusterInfo cluster = transaction.getCluster();
       Members.listAll(cluster).stream()
@@ -176,7 +191,8 @@ final class IndexAdoption {
     for (StreamInfo stream : source.streams().values()) {
       List<IndexInfo> generations =
           stream.getIndexUuidsList().stream()
-              .flatMap(uuid -> Stream.ofNullable(missingIndices.get(uuid)))
+              .map(missingIndices::get)
+              .filter(Objects::nonNull)
               .toList();
       if (!generations.isEmpty()) {
         adoptGenerations(stream, generations);
@@ -499,6 +515,7 @@ final class IndexAdoption {
             .clearWasJoined()
             .clearOwnSettingKeys()
             .clearMergePending();
+    FrozenLogs.clearRecord(index);
     if (isOffered(remote)) {
       if (!remote.getStream().isEmpty()) {
         // The origin separates the member's deletes of events from those of the leaders.

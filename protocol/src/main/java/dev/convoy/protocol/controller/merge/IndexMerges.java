@@ -133,7 +133,7 @@ public final class IndexMerges {
    * its leader never had, even when that leader deletes the target.
    */
   public static void releaseOrphans(Transaction transaction) {
-    for (IndexInfo index : transaction.getState().indices().values()) {
+    for (IndexInfo index : transaction.getState().unfrozenIndices().values()) {
       ClusterState state = transaction.getState();
       if (index.getMergedInto() != 0 && !state.indices().containsKey(index.getMergedInto())) {
         IndexInfo.Builder released =

@@ -14,6 +14,7 @@ import dev.convoy.protocol.controller.lifecycle.LifecyclePolicies;
 import dev.convoy.protocol.controller.lifecycle.RetentionGuard;
 import dev.convoy.protocol.controller.lifecycle.RetentionHolds;
 import dev.convoy.protocol.controller.state.Transaction;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -36,7 +37,7 @@ public final class MergedRetention {
     this.merged = merged;
     otherMarks = getMarks(other);
     formerlyLocalNames =
-        holder.indices().values().stream()
+        holder.unfrozenIndices().values().stream()
             .filter(CatalogChanges::wasOutsideCatalog)
             .map(ClusterState::getAccessName)
             .collect(Collectors.toSet());
@@ -106,7 +107,7 @@ public final class MergedRetention {
   private void applyGuard(Transaction transaction, Predicate<IndexInfo> isStreamUnknown) {
     new RetentionGuard(transaction, holder)
         .preserveRetention(
-            _ -> false, this::isProtectedTemplate, isStreamUnknown.and(this::isProtectedStream));
+            List.of(), this::isProtectedTemplate, isStreamUnknown.and(this::isProtectedStream));
   }
 
   private boolean isProtectedTemplate(Resource template) {

@@ -18,6 +18,7 @@ import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -96,7 +97,7 @@ public final class UnfollowedCopies {
    * target, or of which it has an unfollowed copy that cannot be joined into the target.
    */
   static void releaseHiddenIndices(Transaction transaction, ClusterState source) {
-    for (IndexInfo remote : source.indicesByName().values()) {
+    for (IndexInfo remote : listUnfrozenVisibleIndices(source)) {
       if (needsRelease(transaction.getState(), source, remote)) {
         releaseHiddenIndex(transaction, transaction.getIndex(remote.getUuid()));
       }
@@ -105,7 +106,7 @@ public final class UnfollowedCopies {
 
   /** Returns whether {@link #releaseHiddenIndices} would leave a target with a part of a join. */
   static boolean awaitsJoin(Transaction transaction, ClusterState source) {
-    return source.indicesByName().values().stream()
+    return listUnfrozenVisibleIndices(source).stream()
         .filter(remote -> needsRelease(transaction.getState(), source, remote))
         .map(remote -> transaction.getIndex(remote.getUuid()))
         .anyMatch(hidden -> IndexMerges.isFirstJoinRunning(transaction, hidden));
@@ -245,6 +246,13 @@ public final class UnfollowedCopies {
             transaction, transaction.getIndex(uuid), key, settings.get(key));
       }
     }
+  }
+
+  private static List<IndexInfo> listUnfrozenVisibleIndices(ClusterState source) {
+    return source.unfrozenIndices().values().stream()
+        .filter(ClusterState::isVisible)
+        .sorted(Comparator.comparing(IndexInfo::getName))
+        .toList();
   }
 
   private static void recordSetting(Transaction transaction, long uuid, String key) {

@@ -5,6 +5,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.protocol.controller.catalog.Freezes;
 import dev.convoy.protocol.controller.leadership.Incarnations;
 import dev.convoy.protocol.controller.merge.JoinRecords;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
@@ -48,6 +49,8 @@ public final class Reports {
               transaction, current, report.getTailRecovered(), report.getLackingEpochsList());
         }
       }
+      case FROZEN_LOG -> Freezes.confirmLog(transaction, current, report.getFrozenLog());
+      case UNFREEZE -> Freezes.applyUnfreezeRequest(transaction, current, report.getUnfreeze());
       case OBSERVED_INCARNATION ->
           Incarnations.observeIncarnation(transaction, report.getObservedIncarnation());
       case KIND_NOT_SET ->

@@ -200,4 +200,11 @@ public final class ShardReconciler {
       changeVoters(shard.clearLearners().clearLeavingVoter(), remaining, primary);
     }
   }
+
+  /** Gives each primary of {@code index} the next term. */
+  public static void startTerms(Transaction transaction, IndexInfo index) {
+    for (ShardPlacement shard : transaction.listShards(index)) {
+      transaction.putShard(startTerm(shard.toBuilder(), shard.getPrimary()));
+    }
+  }
 }

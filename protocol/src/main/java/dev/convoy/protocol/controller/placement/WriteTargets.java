@@ -71,7 +71,7 @@ public final class WriteTargets {
                 .anyMatch(shard -> isWritable(transaction, shard, requiresSample));
     return state.indices().values().stream().allMatch(ClusterState::isDeleted)
         || state.streams().values().stream().map(transaction::getWriteIndex).anyMatch(isWritable)
-        || state.indices().values().stream()
+        || state.unfrozenIndices().values().stream()
             .filter(index -> index.getStream().isEmpty() && !ClusterState.isDeleted(index))
             .anyMatch(isWritable);
   }

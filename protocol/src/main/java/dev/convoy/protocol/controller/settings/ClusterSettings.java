@@ -25,6 +25,7 @@ public final class ClusterSettings {
   private static final String TARGET_SHARD_RATE = "cluster.rollover.target_shard_write_rate";
   private static final String MAX_SHARDS = "cluster.max_shards";
   private static final String UNDELETE_PERIOD = "cluster.undelete.period";
+  private static final String FREEZE_DELAY = "cluster.generation.freeze_delay";
   private static final String FOLLOWER_WRITES = "cluster.follower_writes";
   private static final String BULK_CHECKPOINT = "cluster.bulk_response.include_checkpoint";
   private static final String AUTO_CREATE = "action.auto_create_index";
@@ -39,10 +40,22 @@ public final class ClusterSettings {
 
   private static final Pattern ADDRESS = Pattern.compile("[^\\s,/]+:(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
+
+  /** A write must be repeated before its generation is frozen again. */
+  private static final Duration MIN_FREEZE_DELAY = Duration.ofSeconds(1);
+
   private static final Map<String, Settings.Validator> VALIDATORS =
       Map.ofEntries(
           Map.entry(NODE_LEFT_DELAY, Quantities::parseDuration),
           Map.entry(UNDELETE_PERIOD, Quantities::parseDuration),
+          Map.entry(
+              FREEZE_DELAY,
+              (key, value) -> {
+                if (Quantities.parseDuration(key, value).compareTo(MIN_FREEZE_DELAY) < 0) {
+                  throw Settings.createError(
+                      "setting [%s] must be at least 1s but was [%s]".formatted(key, value));
+                }
+              }),
           Map.entry(DEFAULT_MAX_STALENESS, Quantities::parseDuration),
           Map.entry(CONCURRENT_RECOVERIES, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(FOLLOWER_WRITES, Settings.requireOneOf("forward", "reject")),
@@ -101,6 +114,14 @@ public final class ClusterSettings {
   public static Duration getUndeletePeriod(ClusterInfo cluster) {
     return Quantities.parseStoredDuration(
         UNDELETE_PERIOD, cluster.getSettingsOrDefault(UNDELETE_PERIOD, "24h"));
+  }
+
+  /**
+   * Returns how long after its rollover, or after a write has unfrozen it, a generation is frozen.
+   */
+  public static Duration getFreezeDelay(ClusterInfo cluster) {
+    return Quantities.parseStoredDuration(
+        FREEZE_DELAY, cluster.getSettingsOrDefault(FREEZE_DELAY, "10m"));
   }
 
   public static Duration getNodeLeftDelay(ClusterInfo cluster) {

@@ -17,6 +17,7 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.catalog.Freezes;
 import dev.convoy.protocol.controller.catalog.Resources;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.leadership.Leadership;
@@ -33,8 +34,11 @@ import dev.convoy.protocol.controller.settings.CachingMappingMerger;
 import dev.convoy.protocol.controller.settings.MappingMerger;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -56,6 +60,7 @@ public final class Transaction {
   private final RepairQueue repairQueue = new RepairQueue();
   private final List<MetadataDelta> steps = new ArrayList<>();
   private final Set<String> declaredChanges = new HashSet<>();
+  private final Map<Long, Long> unfreezeTimes = new HashMap<>();
   private ClusterState committedState;
   private ClusterState state;
   private Topology topology;
@@ -177,6 +182,13 @@ public final class Transaction {
 
   public RepairQueue getRepairQueue() {
     return repairQueue;
+  }
+
+  /**
+   * Returns, by index UUID, the running time of each recent unfreeze for a write. It is not stored.
+   */
+  public Map<Long, Long> getUnfreezeTimes() {
+    return unfreezeTimes;
   }
 
   public Topology getTopology() {
@@ -356,6 +368,9 @@ public final class Transaction {
     int savedStepCount = steps.size();
     try {
       change.accept(this);
+      if (steps.size() > savedStepCount) {
+        Freezes.checkChangedIndices(this, savedState, listChangedIndices(savedStepCount));
+      }
     } catch (RuntimeException failure) {
       List<MetadataDelta> undoneSteps = steps.subList(savedStepCount, steps.size());
       counts.apply(state, ChangedKeys.mergeDeltas(state, savedState, undoneSteps));
@@ -379,6 +394,15 @@ public final class Transaction {
     steps.clear();
     committedState = state;
     return delta;
+  }
+
+  private Set<Long> listChangedIndices(int firstStep) {
+    Set<Long> uuids = new LinkedHashSet<>();
+    for (MetadataDelta step : steps.subList(firstStep, steps.size())) {
+      step.getIndicesList().forEach(index -> uuids.add(index.getUuid()));
+      step.getShardsList().forEach(shard -> uuids.add(shard.getKey().getIndexUuid()));
+    }
+    return uuids;
   }
 
   private void updatePendingCount(IndexInfo before, IndexInfo after) {

@@ -48,7 +48,8 @@ public final class ShardSampler {
     }
     ShardSurvey.Builder survey = ShardSurvey.newBuilder().setLogStalled(shards.isLogStalled());
     if (request.getEndsOnly()) {
-      shards.listCopies().stream()
+      state.listUnfrozenShards().stream()
+          .flatMap(shard -> Stream.ofNullable(shards.findCopy(ShardId.fromKey(shard.getKey()))))
           .flatMap(copy -> Stream.ofNullable(sampleEnd(state, copy)))
           .forEach(survey::addSamples);
       return survey.build();

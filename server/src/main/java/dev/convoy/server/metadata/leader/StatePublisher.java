@@ -106,7 +106,7 @@ public final class StatePublisher implements Closeable {
         _ -> {
           // Read before the state, which then holds everything acknowledged by this time.
           OptionalLong freshAtNanos = session.getCatalogFreshAtNanos();
-          StateHistory.Step change = history.getChangeSince(baseVersion);
+          StateHistory.Step change = history.getChangeWithoutSnapshot(baseVersion);
           CatalogResponse response =
               poll.createResponse(
                   change.base(), change.result(), change.delta(), change.resultTag(), freshAtNanos);

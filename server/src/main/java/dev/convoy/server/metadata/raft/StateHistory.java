@@ -96,6 +96,15 @@ public final class StateHistory {
 
   /** Returns the change from {@code version}, or from the empty state if that is not retained. */
   public Step getChangeSince(long version) {
+    Step change = getChangeWithoutSnapshot(version);
+    return change.base().version() != 0
+        ? change
+        : new Step(
+            change.base(), 0, change.result(), change.resultTag(), change.result().toSnapshot());
+  }
+
+  /** As {@link #getChangeSince}, but the delta from the empty state is left empty. */
+  public Step getChangeWithoutSnapshot(long version) {
     ClusterState current;
     long currentTag;
     List<Step> steps;
@@ -106,7 +115,8 @@ public final class StateHistory {
           isRetained(version) ? List.copyOf(stepsByBaseVersion.tailMap(version).values()) : null;
     }
     if (steps == null) {
-      return new Step(ClusterState.EMPTY, 0, current, currentTag, current.toSnapshot());
+      return new Step(
+          ClusterState.EMPTY, 0, current, currentTag, MetadataDelta.getDefaultInstance());
     }
     return steps.isEmpty()
         ? new Step(

@@ -1,0 +1,63 @@
+# Frozen generations
+
+## Problem
+
+A week of 400 hourly streams is 70,000 shards, of which about 800 change. Every promotion and every member's boot nevertheless rewrote all of them:
+
+| Event | Work per old shard |
+|---|---|
+| Promotion, on the new leader | A new index entry and term, an election, a tail source and an address per member, a tail request per member, their removal, and a lease per follower |
+| Promotion, on a follower | A new entry and term, an election, a second entry and an upstream from the leader's snapshot, and a subscription |
+| A member's boot, on the leader | A tail source, an address, a request and its removal. `may_have_duplicates` was set and cleared, and both changes went to every follower |
+
+With 25,000 shards on one node per region, restarting a follower stopped the leader's writes for 16 and 27 s, and a switchover failed fresh searches for over 72 s.
+On 300,000 shards, the controller alone took 18 s and 142 MB of deltas to give the old generations their roles (each measured once, at 43a9ebe2).
+
+## Options
+
+Only the last was built, so the others have no figures.
+
+| Option | Verdict |
+|---|---|
+| Smaller batches, with polls between them | Keeps the leases alive, but the work stays linear, and reads stay incomplete until its end |
+| Derive terms and roles from the epoch, and compare the logs node by node | The metadata becomes constant. Each node still elects and subscribes once per copy, and each follower needs every upstream address again |
+| Make an old generation immutable in the catalog | Chosen. If the catalog fixes the log, it can answer for the log: for tails, for a switchover's final ends, and for freshness |
+
+## The rules
+
+The leader closes an index to writes, and its primaries report their ends and digests. Followers mirror that record, and their own primaries confirm it. The
+confirmation is local because a follower's log can lag its catalog, lead it, or have forked.
+
+A frozen index should behave like one whose report found no tail at once. Three choices keep the rest of the code from having to know about it:
+
+- **The state derives the role.** About 70 places ask whether an index is followed. `IndexTable` gives a frozen entry the cluster's role when it is read, so none of them changed.
+- **One check restores the invariant.** After each atomic change, `Freezes.checkChangedIndices` unfreezes whatever got a tail source, a flag, a pending deletion, a pause or a repair. A check
+  inside `putShard` would not do: callers write back placements that they read earlier, which would undo the new term.
+- **Unfreezing starts a term.** That voids delayed confirmations, and gives the primary a writer in the current epoch.
+
+Replication inside a cluster is unchanged, so a frozen shard still has a primary for uploads, snapshots and repairs. The price is that a node's start still elects once per copy that it led.
+
+A frozen copy needs no vouch: a write would first have changed the catalog, so the copy is as fresh as the node's state.
+
+## Snapshots
+
+A report and a follower's first poll of an epoch exchange whole catalogs. A leader gives a frozen entry a new random id at each change, so equal ids mean equal entries.
+
+| Option | Verdict |
+|---|---|
+| Omit what the reader's version vector covers | Restores and partial followers make marks inexact, and they say nothing about a follower's own confirmation |
+| One digest per stream | Retention and freezing change both ends of every stream within an hour, so no digest would match after an outage |
+| The id of every entry | 2.4 MB per exchange at 300,000 shards |
+| One digest per range of creation times | Chosen. The reader cuts 512 ranges of similar size, which take 8 kB. Catalogs differ at both ends and little between them |
+
+The merge still sees the member's whole catalog, whose omitted entries it shares with the leader's state. The rules for deletions by absence and for retention are therefore as before.
+
+## What the design and the simulator turned up
+
+- A lossy election after a report could never recover the writes, because the report had skipped the index. A winner whose log contradicts the record therefore does not lead: it has the index
+  unfrozen, and every report is requested again.
+- After a promotion no follower holds a lease on a frozen shard. The seal of that generation would have compacted it before the followers subscribed, and each would have copied it whole. Unfreezing adds their leases.
+- A lease that became idle when its follower unsubscribed delayed retention for the lease period. A lease at the final end now stays.
+- The erasure of conflict entries looks ids up in many generations in turn. Each lookup unfroze one, and the first froze again before the last had answered. It now reads a frozen log as it is.
+- A rebuilt copy was cleared of `stale` by its next subscription, which a frozen copy never makes.
+- A follower with a narrowed certificate gets no entry of an index outside its scope, and would have called its copy fresh forever. Updates therefore list the UUIDs that were unfrozen.

@@ -1,0 +1,153 @@
+package dev.convoy.protocol.controller.catalog;
+
+import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.Epochs;
+import dev.convoy.model.freeze.FrozenLogs;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.LogEnd;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.UnfreezeReason;
+import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.controller.following.CatalogMirror;
+import dev.convoy.protocol.controller.settings.IndexSettings;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FreezesTest {
+  private static final LogEnd LOG = LogEnd.newBuilder().setEnd(7).setDigest(42).build();
+  private static final long SECOND_EPOCH = Epochs.pack(2, 1);
+
+  private final ControllerFixture home = new ControllerFixture("home", 3, "east");
+  private final ControllerFixture east = new ControllerFixture("east", 3, "home");
+  private String oldest = "";
+
+  @BeforeEach
+  void freezeGenerations() {
+    home.putStreamTemplate("{}");
+    home.createStreams(1);
+    for (int count = 0; count < 5; count++) {
+      home.advance(Duration.ofSeconds(1));
+      home.rollOver("events-0");
+    }
+    oldest = home.listBackingIndices("events-0").getFirst();
+    east.follow(home, "*");
+    home.advance(Duration.ofMinutes(11));
+    confirmLogs(home, LOG);
+    east.mirror(home);
+  }
+
+  @Test
+  void followerFreezesOnlyWithTheRecordedLog() {
+    assertThat(home.getState().unfrozenIndices()).hasSize(1);
+    confirmLogs(east, LOG.toBuilder().setDigest(43).build());
+    assertThat(east.getState().unfrozenIndices()).hasSize(6);
+    confirmLogs(east, LOG);
+    assertThat(east.getState().unfrozenIndices()).hasSize(1);
+  }
+
+  @Test
+  void promotionAndReportChangeNoFrozenShard() {
+    confirmLogs(east, LOG);
+    ShardPlacement eastShard = east.getShard(oldest);
+    ShardPlacement homeShard = home.getShard(oldest);
+    east.promote(SECOND_EPOCH);
+    exchangeCatalogs(east, home);
+    assertThat(east.getIndex(oldest).hasFollow()).isFalse();
+    assertThat(home.getIndex(oldest).getFollow().getRemoteCluster()).isEqualTo("east");
+    assertThat(home.getIndex(oldest).getFollow().getListedEpoch()).isEqualTo(SECOND_EPOCH);
+    assertThat(home.listBackingIndices("events-0"))
+        .isEqualTo(east.listBackingIndices("events-0"))
+        .hasSize(7);
+    assertThat(east.getShard(oldest)).isSameAs(eastShard);
+    assertThat(home.getShard(oldest)).isSameAs(homeShard);
+  }
+
+  @Test
+  void lateWriteOfFormerLeaderMakesItATailSource() {
+    confirmLogs(east, LOG);
+    home.report(home.getShard(oldest), ShardReport.newBuilder().setUnfreeze(UnfreezeReason.WRITE));
+    east.promote(SECOND_EPOCH);
+    exchangeCatalogs(east, home);
+    assertThat(FrozenLogs.isClosed(east.getIndex(oldest))).isFalse();
+    assertThat(east.getShard(oldest).getTailSourcesList())
+        .singleElement()
+        .satisfies(source -> assertThat(source.getTransportAddress()).startsWith("home:"));
+    assertThat(east.getState().unfrozenIndices()).hasSize(3);
+  }
+
+  @Test
+  void unfreezeVoidsEarlierConfirmationsAndRestoresTheUpstream() {
+    ShardPlacement confirming = east.getShard(oldest);
+    confirmLogs(east, LOG);
+    assertThat(east.getShard(oldest).hasUpstream()).isFalse();
+    home.report(home.getShard(oldest), ShardReport.newBuilder().setUnfreeze(UnfreezeReason.WRITE));
+    east.mirror(home);
+    assertThat(east.getShard(oldest).hasUpstream()).isTrue();
+    home.advance(Duration.ofMinutes(9));
+    assertThat(FrozenLogs.isClosed(home.getIndex(oldest))).isFalse();
+    home.advance(Duration.ofMinutes(2));
+    confirmLogs(home, LOG);
+    east.mirror(home);
+    east.report(confirming, ShardReport.newBuilder().setFrozenLog(LOG));
+    assertThat(FrozenLogs.isFinal(east.getIndex(oldest))).isTrue();
+    assertThat(FrozenLogs.isFrozen(east.getIndex(oldest))).isFalse();
+  }
+
+  @Test
+  void changedSettingReachesAFollowerThroughASnapshotAndKeepsItsOverride() {
+    confirmLogs(east, LOG);
+    east.putIndexSetting(oldest, IndexSettings.REPLICA_COUNT, "1");
+    home.putIndexSetting(oldest, IndexSettings.LEASE_PERIOD, "3h");
+    exchangeCatalogs(home, east);
+    east.promote(SECOND_EPOCH);
+    IndexInfo index = east.getIndex(oldest);
+    assertThat(FrozenLogs.haveSameVersion(index, home.getIndex(oldest))).isTrue();
+    assertThat(index.getSettingsMap())
+        .containsEntry(IndexSettings.LEASE_PERIOD, "3h")
+        .containsEntry(IndexSettings.REPLICA_COUNT, "1");
+    assertThat(LocalSettings.getCatalogSettings(index))
+        .isEqualTo(home.getIndex(oldest).getSettingsMap());
+  }
+
+  @Test
+  void snapshotWithOmittedIndicesStillDeletes() {
+    confirmLogs(east, LOG);
+    home.deleteIndex(oldest);
+    exchangeCatalogs(home, east);
+    assertThat(east.listBackingIndices("events-0"))
+        .isEqualTo(home.listBackingIndices("events-0"))
+        .hasSize(5);
+  }
+
+  @Test
+  void followerWithDamagedCopyFetchesItsUpstreamAgain() {
+    confirmLogs(east, LOG);
+    east.report(east.getShard(oldest), ShardReport.newBuilder().setUnfreeze(UnfreezeReason.LOSS));
+    exchangeCatalogs(home, east);
+    assertThat(east.getShard(oldest).getUpstream().getCluster()).isEqualTo("home");
+    assertThat(east.getState().unfrozenIndices()).hasSize(2);
+  }
+
+  @Test
+  void readerThatGetsNoEntryStillLearnsOfAnUnfreeze() {
+    confirmLogs(east, LOG);
+    int knownVersion = (int) home.getState().version();
+    home.report(home.getShard(oldest), ShardReport.newBuilder().setUnfreeze(UnfreezeReason.WRITE));
+    MetadataDelta update =
+        home.exportCatalog(knownVersion, "east").toBuilder().clearIndices().clearShards().build();
+    east.update(transaction -> CatalogMirror.apply(transaction, update));
+    assertThat(FrozenLogs.isClosed(east.getIndex(oldest))).isFalse();
+  }
+
+  private static void confirmLogs(ControllerFixture cluster, LogEnd log) {
+    cluster
+        .getState()
+        .listUnfrozenShards()
+        .forEach(shard -> cluster.report(shard, ShardReport.newBuilder().setFrozenLog(log)));
+  }
+}
