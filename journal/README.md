@@ -137,6 +137,7 @@ The [manual](../README.md#manual) describes today's.
 | [baseline](baseline.md) | The first complete run, and each gain since |
 | [opensearch-comparison](opensearch-comparison.md) | OpenSearch on the same job |
 | [cost-of-safety-rules](cost-of-safety-rules.md) | What the failover, damage and memory rules cost |
+| [young-and-idle-jvms](young-and-idle-jvms.md) | The ahead-of-time cache, and what wakes an idle node |
 | [jvm-options](jvm-options.md) | Collection pauses and recompilation |
 | [scale](scale.md) | Runs on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits |
