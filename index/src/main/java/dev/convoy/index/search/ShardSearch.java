@@ -3,6 +3,7 @@ package dev.convoy.index.search;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.ValueOrder;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.aggregation.Aggregations;
@@ -26,8 +27,11 @@ import dev.convoy.index.search.query.TimeBoundedQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Matches, counts, collects and aggregates the documents of one shard, segment by segment. */
@@ -42,6 +46,9 @@ final class ShardSearch {
 
   /** A smaller range is searched in one pass, with neither score bounds nor a value order. */
   private static final int MIN_SHORTCUT_SIZE = 2_048;
+
+  /** Opening a term's postings costs about as much as ranking this many candidates. */
+  private static final int CANDIDATES_PER_TERM = 128;
 
   private final SearchRequest request;
   private final SearchPlan plan;
@@ -202,7 +209,10 @@ final class ShardSearch {
         && endDoc - startDoc >= MIN_SHORTCUT_SIZE
         && !ColumnValues.isTail(leaf.reader())) {
       var range = new SegmentRange(leaf, startDoc, endDoc, budget);
-      needsHits = !tryCollectByScore(range, timestamps) && !tryCollectByValue(range, timestamps);
+      needsHits =
+          !tryCollectByScore(range, timestamps)
+              && !tryCollectByValue(range, timestamps)
+              && !tryCollectByTerm(range, timestamps);
       if (!needsHits && !needsAllMatches()) {
         return;
       }
@@ -315,17 +325,77 @@ final class ShardSearch {
       if (matches == null) {
         break;
       }
-      HitPlan.SegmentCollector hits =
-          plan.hits()
-              .openSegment(getSearcher(), range.leaf().reader(), matches.getScores(), budget);
-      docs = ArrayUtil.growNoCopy(docs, ColumnValues.BATCH_SIZE);
-      for (int count = 0; count >= 0; count = matches.readBatch(docs, ColumnValues.BATCH_SIZE)) {
-        if (count > 0) {
-          var _ = collectHits(hits, count, false);
-        }
-      }
+      collectAllHits(matches, range);
     }
     return true;
+  }
+
+  /** Like {@link #tryCollectByValue}, for a keyword, whose postings give the documents in order. */
+  private boolean tryCollectByTerm(SegmentRange range, SegmentTimestamps timestamps)
+      throws IOException {
+    HitBounds bounds = plan.canSkipHits() ? null : openBounds(range.leaf());
+    Column column = bounds == null ? null : bounds.findTermColumn();
+    if (bounds == null || column == null) {
+      return false;
+    }
+    InvertedIndex terms = Objects.requireNonNull(column.terms());
+    InvertedIndex.TermReader reader = terms.openTermReader();
+    int termCount = terms.getStatistics().termCount();
+    boolean isDescending = request.hits().sort().getFirst().descending();
+    IntFunction<BytesRef> termsInOrder =
+        rank -> reader.readTerm(isDescending ? termCount - 1 - rank : rank);
+    int rank = 0;
+    for (int step = Integer.highestOneBit(termCount);
+        step > 0 && plan.hits().hasPreviousPage();
+        step >>>= 1) {
+      rank +=
+          step <= termCount - rank
+                  && !bounds.mayFollowPreviousPage(termsInOrder.apply(rank + step - 1))
+              ? step
+              : 0;
+    }
+    long candidateCount = plan.matches().estimateCandidateCount(getSearcher(), range);
+    long endRank = rank + candidateCount / CANDIDATES_PER_TERM;
+    long step = 1 + (long) request.hits().getWindowSize() * termCount / (candidateCount + 1);
+    for (; rank < termCount; step *= 4) {
+      if (!bounds.mayEnterQueue(termsInOrder.apply(rank), queue)) {
+        return true;
+      }
+      int count = (int) Math.min(step, termCount - rank);
+      if (rank + count > endRank) {
+        return false;
+      }
+      budget.checkDeadline();
+      SegmentMatches matches =
+          plan.matches()
+              .openTerms(
+                  getSearcher(),
+                  range,
+                  checksTime(timestamps),
+                  column,
+                  isDescending ? termCount - rank - count : rank,
+                  count);
+      if (matches == null) {
+        return true;
+      }
+      collectAllHits(matches, range);
+      rank += count;
+    }
+    return column.documents().documentCount() == range.leaf().reader().maxDoc();
+  }
+
+  private void collectAllHits(SegmentMatches matches, SegmentRange range) throws IOException {
+    HitPlan.SegmentCollector hits =
+        plan.hits().openSegment(getSearcher(), range.leaf().reader(), matches.getScores(), budget);
+    docs = ArrayUtil.growNoCopy(docs, ColumnValues.BATCH_SIZE);
+    for (int count = 0; count >= 0; count = matches.readBatch(docs, ColumnValues.BATCH_SIZE)) {
+      if (count > 0) {
+        var _ = collectHits(hits, count, false);
+      }
+      if (matches.getCandidateCount() > ColumnValues.BATCH_SIZE) {
+        budget.checkDeadline();
+      }
+    }
   }
 
   /** Returns null unless a cached count would save reading the segment's matches. */

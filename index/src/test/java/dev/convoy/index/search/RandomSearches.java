@@ -86,6 +86,10 @@ final class RandomSearches {
   }
 
   String generateHitSearch() {
+    if (random.nextInt(10) == 0) {
+      return "{'query':%s,'sort':{'user':'%s'},'search_after':['u%d']}"
+          .formatted(generateQuery(1), choose("asc", "desc"), drawSkewed(documentCount));
+    }
     return "{'query':%s,'size':%s,%s'track_total_hits':%s}"
         .formatted(
             generateQuery(3),
@@ -226,7 +230,15 @@ final class RandomSearches {
                       "kind':'x'"));
       case 6 ->
           "{'wildcard':{'%s}}"
-              .formatted(choose("user':'*77'", "user':'u?5*'", "tags':'*3'", "note':'w*0'"));
+              .formatted(
+                  choose(
+                      "user':'*77'",
+                      "user':'*1?34*'",
+                      "user':'?9'",
+                      "rare':'*\ud83d\ude001*'",
+                      "user':'u?5*'",
+                      "tags':'*3'",
+                      "note':'w*0'"));
       case 7 ->
           "{'range':{'user':{'%s':'u%d','%s':'u%d'}}}"
               .formatted(

@@ -7,6 +7,8 @@ import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.match.DocumentSet;
+import dev.convoy.index.search.match.MergedTerms;
+import dev.convoy.index.search.match.TermMerge;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -99,7 +101,9 @@ final class TermKeys implements KeySource {
 
   static TermKeys open(ValueSource source, ShardContext shard) throws IOException {
     List<InvertedIndex> segments = new ArrayList<>();
+    int[] matchCounts = new int[shard.listLeaves().size()];
     for (DocumentSet matches : shard.listMatches()) {
+      matchCounts[matches.getLeaf().ord] = matches.getCount();
       InvertedIndex index = findTerms(source, matches.getLeaf());
       if (index != null && !ColumnValues.isTail(matches.getLeaf().reader())) {
         segments.add(index);
@@ -109,7 +113,13 @@ final class TermKeys implements KeySource {
         new TermKeys(
             source,
             shard,
-            segments.size() > 1 ? MergedTerms.getOrMerge(source, shard) : null,
+            segments.size() > 1
+                ? MergedTerms.getOrMerge(
+                    source.field(),
+                    shard.getSearcher(),
+                    leaf -> matchCounts[leaf.ord],
+                    shard.getBudget())
+                : null,
             segments.size() == 1 ? segments.getFirst() : null);
     keys.resolveOtherTerms(shard);
     return keys;

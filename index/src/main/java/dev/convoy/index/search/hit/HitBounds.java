@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +108,21 @@ public final class HitBounds {
       minimum = Math.min(minimum, minimums.get(block));
     }
     return minimum;
+  }
+
+  /** Returns the column of a keyword sort in which documents follow the order of their terms. */
+  public @Nullable Column findTermColumn() {
+    return firstSource.findTermColumn(reader);
+  }
+
+  /** Returns false if no document with {@code term} or a later one can enter {@code queue}. */
+  public boolean mayEnterQueue(BytesRef term, HitQueue queue) {
+    return plan.mayEnterQueue(createHit(firstSource.decodeTerm(term), seqNos.minimum()), queue);
+  }
+
+  /** Returns false if earlier pages have returned every document up to {@code term}. */
+  public boolean mayFollowPreviousPage(BytesRef term) {
+    return plan.mayFollowPreviousPage(createHit(firstSource.decodeTerm(term), seqNos.maximum()));
   }
 
   private SortSource.@Nullable Span findSpan(int block) throws IOException {

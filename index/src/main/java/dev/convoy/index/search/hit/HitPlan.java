@@ -80,6 +80,10 @@ public final class HitPlan {
     return isNewestFirst;
   }
 
+  public boolean hasPreviousPage() {
+    return afterValues.length > 0;
+  }
+
   /** Returns the timestamp above which paging has already returned every document. */
   public long getMaxTimestamp() {
     return isNewestFirst && afterValues.length > 0 && afterValues[0] instanceof Long timestamp

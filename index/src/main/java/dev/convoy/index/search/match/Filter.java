@@ -112,7 +112,7 @@ sealed interface Filter {
         throws IOException {
       range.budget().checkDeadline();
       return TermsClause.open(
-          query.getField(), index -> TermIds.findMatches(query, index, range), range);
+          query.getField(), index -> TermIds.findMatches(query, searcher, index, range), range);
     }
   }
 

@@ -134,6 +134,20 @@ public final class MatchPlan {
     return openSegment(searcher, range, checksTime, candidates.toClause(), false);
   }
 
+  /** Like {@link #openSegment}, for the documents with one of {@code count} consecutive terms. */
+  public @Nullable SegmentMatches openTerms(
+      SnapshotSearcher searcher,
+      SegmentRange range,
+      boolean checksTime,
+      Column column,
+      int firstId,
+      int count)
+      throws IOException {
+    SegmentClause terms =
+        TermsClause.open(column.name(), _ -> new TermIds(firstId, count, null), range);
+    return openSegment(searcher, range, checksTime, Objects.requireNonNull(terms), false);
+  }
+
   /** Returns about how many candidates a search of {@code range} reads, time bounds aside. */
   public long estimateCandidateCount(SnapshotSearcher searcher, SegmentRange range)
       throws IOException {

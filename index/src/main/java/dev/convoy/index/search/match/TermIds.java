@@ -4,6 +4,8 @@ import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.query.PatternQuery;
+import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +18,8 @@ import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
+import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,14 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // The record is never compared.
 record TermIds(int first, int count, int @Nullable [] listed) {
   private static final int MAX_COMPARED_COUNT = 4;
+  private static final int MIN_MERGED_SET_SIZE = 256;
+
+  /** Looking a term up in a segment costs about as much as merging this many terms. */
+  private static final int READS_PER_LOOKUP = 4;
+
+  /** The matching {@code ordinals} of {@code terms}, and the ids that were found so far. */
+  private record ShardMatches(
+      @Nullable MergedTerms terms, int[] ordinals, @Nullable TermIds[] idsByLeaf) {}
 
   static TermIds findTerms(InvertedIndex index, List<BytesRef> terms) {
     int[] ids = new int[terms.size()];
@@ -37,7 +49,63 @@ record TermIds(int first, int count, int @Nullable [] listed) {
     return create(ids, count);
   }
 
-  static TermIds findMatches(MultiTermQuery query, InvertedIndex index, SegmentRange range)
+  /** A search may open a clause several times, but finds its terms once. */
+  static TermIds findMatches(
+      MultiTermQuery query, SnapshotSearcher searcher, InvertedIndex index, SegmentRange range)
+      throws IOException {
+    ShardMatches shard =
+        searcher.computeOnce(
+            query, ShardMatches.class, () -> findShardMatches(query, searcher, range.budget()));
+    TermIds ids = shard.idsByLeaf[range.leaf().ord];
+    if (ids == null) {
+      int[] ordinals = shard.terms == null ? null : shard.terms.findOrdinals(range.leaf());
+      ids =
+          ordinals == null
+              ? findMatches(query, index, range)
+              : selectIds(shard.ordinals, ordinals, range);
+      shard.idsByLeaf[range.leaf().ord] = ids;
+    }
+    return ids;
+  }
+
+  /** Large sets and leading wildcards are evaluated once, on the shard's cached terms. */
+  private static ShardMatches findShardMatches(
+      MultiTermQuery query, SnapshotSearcher searcher, SearchBudget budget) throws IOException {
+    var idsByLeaf = new TermIds[searcher.getIndexReader().leaves().size()];
+    if (query instanceof TermInSetQuery set && set.getTermsCount() >= MIN_MERGED_SET_SIZE) {
+      MergedTerms terms =
+          MergedTerms.getOrMerge(
+              query.getField(), searcher, _ -> READS_PER_LOOKUP * set.getTermsCount(), budget);
+      return new ShardMatches(terms, terms.findMembers(set.getBytesRefIterator()), idsByLeaf);
+    }
+    if (query instanceof PatternQuery pattern
+        && pattern.getCompiled().type == CompiledAutomaton.AUTOMATON_TYPE.NORMAL) {
+      MergedTerms terms =
+          MergedTerms.getOrMerge(query.getField(), searcher, _ -> Integer.MAX_VALUE, budget);
+      return new ShardMatches(terms, terms.findMatches(pattern, budget), idsByLeaf);
+    }
+    return new ShardMatches(null, IntsRef.EMPTY_INTS, idsByLeaf);
+  }
+
+  /** Returns the indexes in {@code ordinalsById} of {@code selected}. Both ascend. */
+  private static TermIds selectIds(int[] selected, int[] ordinalsById, SegmentRange range) {
+    var ids = new IntArrayList();
+    int id = 0;
+    for (int ordinal : selected) {
+      int step = 1;
+      for (; step < ordinalsById.length - id && ordinalsById[id + step] < ordinal; step <<= 1) {
+        id += step;
+      }
+      int index =
+          Arrays.binarySearch(
+              ordinalsById, id, Math.min(ordinalsById.length, id + step + 1), ordinal);
+      addId(index, ids, range);
+      id = index < 0 ? ~index : index;
+    }
+    return create(ids.buffer, ids.size());
+  }
+
+  private static TermIds findMatches(MultiTermQuery query, InvertedIndex index, SegmentRange range)
       throws IOException {
     Terms terms = range.leaf().reader().terms(query.getField());
     if (terms == null) {

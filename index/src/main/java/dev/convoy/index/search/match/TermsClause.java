@@ -1,8 +1,10 @@
 package dev.convoy.index.search.match;
 
 import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.segment.SealedSegment;
 import dev.convoy.index.search.common.ColumnValues;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,8 +21,11 @@ final class TermsClause implements SegmentClause {
   /** The postings of up to this many terms are read side by side. */
   private static final int MAX_CURSOR_COUNT = 16;
 
-  /** Opening a term's postings costs about as much as reading this many. */
-  private static final int COST_PER_TERM = 64;
+  /** Opening a term's postings costs about as much as scanning this many documents. */
+  private static final int COST_PER_TERM = 128;
+
+  /** A sealed segment decodes a whole block for it. */
+  private static final int SEALED_COST_PER_TERM = 2_048;
 
   private final Column column;
   private final InvertedIndex index;
@@ -106,10 +111,14 @@ final class TermsClause implements SegmentClause {
     }
     long matchCount = Math.max(1, estimateMatchCount(Long.MAX_VALUE));
     double scannedShare = Math.min(1, (double) range.neededMatchCount() / (double) matchCount);
+    boolean isSealed =
+        ((ColumnLeafReader) range.leaf().reader()).getColumns() instanceof SealedSegment;
+    // Consecutive terms share their blocks.
+    int costPerTerm = isSealed && ids.listed() != null ? SEALED_COST_PER_TERM : COST_PER_TERM;
     // A tail finds a term's postings by scanning the column.
     return ColumnValues.isTail(range.leaf().reader())
         || scannedShare * range.getSize()
-            < (double) COST_PER_TERM * ids.count() + 2.0 * (double) matchCount;
+            < (double) costPerTerm * ids.count() + 2.0 * (double) matchCount;
   }
 
   /**

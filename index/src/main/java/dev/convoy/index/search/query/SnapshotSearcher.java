@@ -30,6 +30,7 @@ import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.SmallFloat;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,8 @@ public final class SnapshotSearcher extends IndexSearcher {
   private final Map<Term, TermStatistics> termStatistics = new HashMap<>();
   private final Map<String, CollectionStatistics> fieldStatistics = new HashMap<>();
 
+  private final Map<Object, Object> derivedValues = HashMap.newHashMap(0);
+
   public SnapshotSearcher(
       ShardSnapshot snapshot, IndexInfo index, List<String> aliases, SearchBudget budget) {
     super(snapshot.getReader());
@@ -63,6 +66,16 @@ public final class SnapshotSearcher extends IndexSearcher {
 
   public ShardSnapshot getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns what {@code factory} returned for an equal {@code key} in this search of the shard. */
+  public <T> T computeOnce(Object key, Class<T> type, IOSupplier<T> factory) throws IOException {
+    T value = type.cast(derivedValues.get(key));
+    if (value == null) {
+      value = factory.get();
+      derivedValues.put(key, value);
+    }
+    return value;
   }
 
   public String getIndexName() {

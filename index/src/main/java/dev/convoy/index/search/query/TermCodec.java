@@ -72,7 +72,7 @@ record TermCodec(MappedField field) {
   }
 
   /** {@code automaton} is deterministic, and accepts normalized values. */
-  Query createPattern(String description, Automaton automaton) {
+  Query createPattern(String description, Automaton automaton, boolean ignoresCase) {
     Automaton terms =
         field.conversion() instanceof Conversion.Flattened flattened
             ? Operations.determinize(
@@ -80,7 +80,13 @@ record TermCodec(MappedField field) {
                     List.of(Automata.makeString(flattened.toTerm("")), automaton)),
                 Operations.DEFAULT_DETERMINIZE_WORK_LIMIT)
             : automaton;
-    return applyConstant(new AutomatonQuery(new Term(field.columnName(), description), terms));
+    var term = new Term(field.columnName(), description);
+    boolean startsWithWildcard = description.startsWith("*") || description.startsWith("?");
+    return applyConstant(
+        startsWithWildcard && !(field.conversion() instanceof Conversion.Flattened)
+            ? new PatternQuery(
+                term, terms, ignoresCase ? "" : PatternQuery.findLiteral(normalize(description)))
+            : new AutomatonQuery(term, terms));
   }
 
   private String toTerm(String value) {

@@ -283,7 +283,8 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
       return size.addQuery(codec.createPrefix(pattern.substring(0, pattern.length() - 1)));
     }
     return size.addQuery(
-        codec.createPattern(pattern, compileAutomaton(codec.normalize(pattern), ignoreCase)));
+        codec.createPattern(
+            pattern, compileAutomaton(codec.normalize(pattern), ignoreCase), ignoreCase));
   }
 
   static String escapeWildcards(String text) {

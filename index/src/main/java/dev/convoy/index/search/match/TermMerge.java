@@ -1,4 +1,4 @@
-package dev.convoy.index.search.aggregator;
+package dev.convoy.index.search.match;
 
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.search.common.ColumnValues;
@@ -11,7 +11,7 @@ import org.apache.lucene.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Merges ascending sequences of terms. */
-final class TermMerge {
+public final class TermMerge {
   private TermMerge() {}
 
   /**
@@ -19,16 +19,16 @@ final class TermMerge {
    *
    * @param ids the id of each of the {@code count} terms, in term order
    */
-  record Input(InvertedIndex.TermReader reader, IntUnaryOperator ids, int count) {}
+  public record Input(InvertedIndex.TermReader reader, IntUnaryOperator ids, int count) {}
 
   /** Receives each term of each input, in term order. */
   @FunctionalInterface
-  interface Visitor {
+  public interface Visitor {
     /** {@code term} is null if it equals the previous one. */
     void visitTerm(@Nullable BytesRef term, int input, int id);
   }
 
-  static void mergeTerms(List<Input> inputs, SearchBudget budget, Visitor visitor) {
+  public static void mergeTerms(List<Input> inputs, SearchBudget budget, Visitor visitor) {
     PriorityQueue<Cursor> queue =
         new PriorityQueue<>(inputs.size()) {
           @Override

@@ -1,12 +1,15 @@
-package dev.convoy.index.search.aggregator;
+package dev.convoy.index.search.match;
 
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchCache;
-import dev.convoy.index.search.match.DocumentSet;
+import dev.convoy.index.search.query.PatternQuery;
+import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ShardId;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,10 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.CollectionTerminatedException;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefIterator;
+import org.apache.lucene.util.automaton.ByteRunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A search resolves the terms of other segments by itself. Once searches have spent about as
  * much on that as a new merge costs, one of them replaces the cached instance.
  */
-final class MergedTerms {
+public final class MergedTerms {
   private static final MergedTerms EMPTY = new MergedTerms(new byte[0], new int[1], Map.of(), 0);
 
   /** After a merge that did not fit the cache, the next attempt waits this many times as long. */
@@ -50,54 +57,62 @@ final class MergedTerms {
     this.resolvedCount = new AtomicLong(resolvedCount);
   }
 
-  /** Returns the cached terms, which may lack any of the segments, or new ones of all segments. */
-  static MergedTerms getOrMerge(ValueSource source, ShardContext shard) {
-    SearchCache cache = shard.getBudget().getCache();
-    var key = new CacheKey(source.field());
-    MergedTerms cached = cache.findValue(shard.getShardId(), key, MergedTerms.class);
+  /**
+   * Returns the cached terms, which may lack any of the segments, or new ones of all segments.
+   *
+   * @param maxCosts for a segment that is lacking, the most terms that the caller then resolves
+   */
+  public static MergedTerms getOrMerge(
+      String field,
+      SnapshotSearcher searcher,
+      ToLongFunction<LeafReaderContext> maxCosts,
+      SearchBudget budget) {
+    SearchCache cache = budget.getCache();
+    ShardId shardId = searcher.getSnapshot().getShardId();
+    List<LeafReaderContext> leaves = searcher.getIndexReader().leaves();
+    var key = new CacheKey(field);
+    MergedTerms cached = cache.findValue(shardId, key, MergedTerms.class);
     MergedTerms terms = cached == null ? EMPTY.copyWithCount(0) : cached;
     long unresolvedCount = 0;
-    for (DocumentSet matches : shard.listMatches()) {
-      if (terms.findOrdinals(matches.getLeaf()) == null) {
-        unresolvedCount += Math.min(matches.getCount(), countTerms(source, matches.getLeaf()));
-      }
+    for (LeafReaderContext leaf : leaves) {
+      long maxCost = terms.findOrdinals(leaf) == null ? maxCosts.applyAsLong(leaf) : 0;
+      unresolvedCount += maxCost == 0 ? 0 : Math.min(maxCost, countTerms(field, leaf));
     }
-    long mergeCost = 0;
-    for (LeafReaderContext leaf :
-        unresolvedCount == 0 ? List.<LeafReaderContext>of() : shard.listLeaves()) {
-      mergeCost += countTerms(source, leaf);
-    }
+    long mergeCost =
+        unresolvedCount == 0 ? 0 : leaves.stream().mapToLong(leaf -> countTerms(field, leaf)).sum();
     long spentCount = terms.resolvedCount.addAndGet(unresolvedCount);
     // Of concurrent searches, one merges.
     if (unresolvedCount > 0
         && 2 * spentCount >= mergeCost
         && terms.resolvedCount.compareAndSet(spentCount, -mergeCost)) {
       MergedTerms merged =
-          Integer.BYTES * mergeCost > cache.getMaxEntryBytes() ? null : tryMerge(source, shard);
+          Integer.BYTES * mergeCost > cache.getMaxEntryBytes()
+              ? null
+              : tryMerge(field, leaves, budget);
       terms = merged == null ? terms.copyWithCount(-OVERSIZE_PENALTY * mergeCost) : merged;
     }
     if (!terms.equals(cached)) {
-      cache.putValue(shard.getShardId(), key, terms, terms.estimateHeapBytes());
+      cache.putValue(shardId, key, terms, terms.estimateHeapBytes());
     }
     return terms;
   }
 
-  int getCount() {
+  public int getCount() {
     return offsets.length - 1;
   }
 
   /** Returns the ordinal of each term id of a segment, or null if the segment was not merged. */
-  int @Nullable [] findOrdinals(LeafReaderContext leaf) {
+  public int @Nullable [] findOrdinals(LeafReaderContext leaf) {
     Object segment = ColumnValues.getCacheKey(leaf.reader());
     return segment == null ? null : ordinalsBySegment.get(segment);
   }
 
-  BytesRef readTerm(int ordinal) {
+  public BytesRef readTerm(int ordinal) {
     return new BytesRef(bytes, offsets[ordinal], offsets[ordinal + 1] - offsets[ordinal]);
   }
 
   /** Returns the number of terms below {@code term}, which is known to be at least {@code from}. */
-  int countBelow(BytesRef term, int from) {
+  public int countBelow(BytesRef term, int from) {
     int low = from;
     int high = from;
     for (int step = 1; high < getCount() && isBelow(high, term); step <<= 1) {
@@ -113,6 +128,69 @@ final class MergedTerms {
       }
     }
     return low;
+  }
+
+  /** Returns the ascending ordinals of those of the ascending {@code members} that are present. */
+  int[] findMembers(BytesRefIterator members) throws IOException {
+    var ordinals = new IntArrayList();
+    int ordinal = 0;
+    for (BytesRef term = members.next(); term != null; term = members.next()) {
+      ordinal = countBelow(term, ordinal);
+      if (ordinal < getCount() && readTerm(ordinal).bytesEquals(term)) {
+        ordinals.add(ordinal);
+      }
+    }
+    return ordinals.toArray();
+  }
+
+  /**
+   * Returns the ascending ordinals of the terms that match. It tests only those with its literal.
+   */
+  int[] findMatches(PatternQuery pattern, SearchBudget budget) {
+    ByteRunnable automaton = pattern.getCompiled().getByteRunnable();
+    byte[] literal = pattern.getLiteral();
+    var ordinals = new IntArrayList();
+    for (int ordinal = 0, testCount = 0; ordinal < getCount(); ordinal++) {
+      int position =
+          literal.length == 0 ? offsets[ordinal] : findCandidate(literal, offsets[ordinal]);
+      while (ordinal < getCount() && offsets[ordinal + 1] < position + literal.length) {
+        ordinal++;
+      }
+      if (ordinal < getCount()
+          && automaton.run(bytes, offsets[ordinal], offsets[ordinal + 1] - offsets[ordinal])) {
+        ordinals.add(ordinal);
+      }
+      if (++testCount % (4 * ColumnValues.BATCH_SIZE) == 0) {
+        budget.checkDeadline();
+      }
+    }
+    budget.reserveBytes((long) Long.BYTES * ordinals.size());
+    return ordinals.toArray();
+  }
+
+  /**
+   * Returns a position from {@code from} on before which {@code literal} does not start. It
+   * compares the first, the middle and the last byte at eight positions at once.
+   */
+  private int findCandidate(byte[] literal, int from) {
+    long ones = 0x0101010101010101L;
+    int middle = literal.length / 2;
+    int last = literal.length - 1;
+    long firstBytes = ones * (literal[0] & 0xFF);
+    long middleBytes = ones * (literal[middle] & 0xFF);
+    long lastBytes = ones * (literal[last] & 0xFF);
+    int position = from;
+    for (; position + last + Long.BYTES <= bytes.length; position += Long.BYTES) {
+      long differences =
+          ((long) BitUtil.VH_LE_LONG.get(bytes, position) ^ firstBytes)
+              | ((long) BitUtil.VH_LE_LONG.get(bytes, position + middle) ^ middleBytes)
+              | ((long) BitUtil.VH_LE_LONG.get(bytes, position + last) ^ lastBytes);
+      long zeroBytes = (differences - ones) & ~differences & (ones << 7);
+      if (zeroBytes != 0) {
+        return position + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
+      }
+    }
+    return position;
   }
 
   private boolean isBelow(int ordinal, BytesRef term) {
@@ -139,23 +217,27 @@ final class MergedTerms {
   }
 
   /** Returns 0 for a tail, which is never merged. */
-  private static int countTerms(ValueSource source, LeafReaderContext leaf) {
-    Column column = ColumnValues.isTail(leaf.reader()) ? null : source.findColumn(leaf);
-    return column == null ? 0 : Objects.requireNonNull(column.terms()).getStatistics().termCount();
+  private static int countTerms(String field, LeafReaderContext leaf) {
+    Column column =
+        ColumnValues.isTail(leaf.reader()) ? null : ColumnValues.findColumn(leaf.reader(), field);
+    return column == null || column.terms() == null
+        ? 0
+        : column.terms().getStatistics().termCount();
   }
 
   /** Returns null if the result is too large for the cache. */
-  private static @Nullable MergedTerms tryMerge(ValueSource source, ShardContext shard) {
-    SearchBudget budget = shard.getBudget();
+  private static @Nullable MergedTerms tryMerge(
+      String field, List<LeafReaderContext> leaves, SearchBudget budget) {
     List<TermMerge.Input> inputs = new ArrayList<>();
     List<int[]> ordinals = new ArrayList<>();
     Map<Object, int[]> ordinalsBySegment = new HashMap<>();
     long freeBytes = budget.getCache().getMaxEntryBytes();
-    for (LeafReaderContext leaf : shard.listLeaves()) {
-      int termCount = countTerms(source, leaf);
+    for (LeafReaderContext leaf : leaves) {
+      int termCount = countTerms(field, leaf);
       if (termCount > 0) {
         InvertedIndex index =
-            Objects.requireNonNull(Objects.requireNonNull(source.findColumn(leaf)).terms());
+            Objects.requireNonNull(
+                Objects.requireNonNull(ColumnValues.findColumn(leaf.reader(), field)).terms());
         budget.reserveBytes((long) Integer.BYTES * termCount);
         freeBytes -= (long) Integer.BYTES * termCount;
         inputs.add(new TermMerge.Input(index.openTermReader(), id -> id, termCount));
