@@ -34,6 +34,9 @@ final class CatalogChecker {
   /** The indices that were hidden in a leader's state while it had a group. */
   final Set<Long> uuidsMergedInGroup = new HashSet<>();
 
+  /** By epoch, the indices that its leader has had so far, apart from unfollowed copies. */
+  final Map<Long, Set<Long>> sharedUuidsByEpoch = new HashMap<>();
+
   /** Whether every disk that held the catalog was lost before a rebuilt region had mirrored it. */
   boolean wereAllIndicesDestroyed;
 
@@ -74,6 +77,11 @@ final class CatalogChecker {
                   .formatted(leader, cluster.getLeader(), cluster.getEpoch()));
     }
     for (IndexInfo index : state.indices().values()) {
+      if (Leadership.isLeader(cluster) && index.getUnfollowIdsCount() == 0) {
+        sharedUuidsByEpoch
+            .computeIfAbsent(cluster.getEpoch(), _ -> new HashSet<>())
+            .add(index.getUuid());
+      }
       if (index.getMergedInto() != 0) {
         mergeTargetsByUuid
             .computeIfAbsent(index.getUuid(), _ -> new HashSet<>())

@@ -76,13 +76,15 @@ final class LocalDataChecker {
    *
    * @param version the state version that it gets if it commits
    * @param heldMarks the writes that its cluster held
+   * @param knownUuids the indices that the leader of its epoch had until then, and so did not skip
    */
   private record Deletion(
       ClusterInfo cluster,
       long version,
       String name,
       Map<Long, IndexInfo> indicesByUuid,
-      Map<ShardId, HighWaterMarks> heldMarks) {
+      Map<ShardId, HighWaterMarks> heldMarks,
+      Set<Long> knownUuids) {
     boolean removes(Write write) {
       HighWaterMarks marks = heldMarks.getOrDefault(write.getShardId(), HighWaterMarks.EMPTY);
       return indicesByUuid.containsKey(write.index.getUuid())
@@ -131,7 +133,10 @@ final class LocalDataChecker {
               after.version(),
               name,
               deleted,
-              Map.copyOf(process.region.committedMarks));
+              Map.copyOf(process.region.committedMarks),
+              Set.copyOf(
+                  world.catalogs.sharedUuidsByEpoch.getOrDefault(
+                      after.cluster().getEpoch(), Set.of())));
       deletions.add(deletion);
       process.runAfterCommit(() -> committedDeletions.add(deletion));
     } else if (!Leadership.isLeader(after.cluster())) {
@@ -499,6 +504,7 @@ final class LocalDataChecker {
     boolean wasSkipped =
         isPartial
             && !isListed
+            && !deletion.knownUuids.contains(write.index.getUuid())
             && Leadership.isLeader(write.cluster)
             && CatalogMarks.covers(
                 deletion.cluster.getCatalog().getSeenVersionsMap(), write.index.getOrigin());
