@@ -72,7 +72,7 @@ A second model reviewer, which wrote none of these changes, read them up to 3254
 |---|---|
 | `LocalDataChecker.isCopyDeleted` | Confirmed, although it excuses more. A cluster unfollows an index again only after its promotion has shared the earlier copy, and catalog.md gives a follower's deletion no effect on the leader. A leader's deletion still covers every unfollow id |
 | `CatalogTest.namesTheInvalidSetting` | Confirmed. api.md allows `warm`, which `ExportedTemplateTest` uses. `frozen` must get the same error type and be named |
-| The six narrowed exemptions | Confirmed. Each excuses a subset of its earlier cases. Epochs start at 1, so `checkRestoredIndices` skips no write of an index without a deletion. **A gap remains:** after a voided deletion it skips the restored documents and the writes up to that epoch, although catalog.md keeps the index "with all its documents" |
+| The six narrowed exemptions | Confirmed. Each excuses a subset of its earlier cases. Epochs start at 1, so `checkRestoredIndices` skips no write of an index without a deletion. **A gap remains:** after a voided deletion it skips the restored documents and the writes up to that epoch, although catalog.md keeps the index "with all its documents". That exemption has since been removed: 1,500 seeds with 50 voided deletions pass without it |
 | `OpenSearchDifferentialTest` | Confirmed. Convoy gets the same request, and its hits must equal those of the peer's exhaustive search. Totals and aggregations still come from the original request. The peer's recorded order was invalid, but its cause is only inferred |
 | `recorded/writes.txt` | Confirmed. api.md sends a write to an alias's only member, so the delete must now get the peer's response |
 | `check_split_catalog.py`, `check_mapping_conflicts.py` | They add an option and, with one release, five field types. The former cases and checks remain |

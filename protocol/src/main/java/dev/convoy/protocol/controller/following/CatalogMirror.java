@@ -143,6 +143,10 @@ public final class CatalogMirror {
     }
     updateFrozenRole(
         Stream.concat(candidateUuids.stream(), update.getUnfrozenIndicesList().stream()).toList());
+    List<IndexInfo> revivedHiddenIndices =
+        updatedIndices.values().stream()
+            .filter(remote -> remote.getMergedInto() != 0 && isRetained(remote.getUuid()))
+            .toList();
     updatedIndices.values().forEach(this::updateExistingIndex);
     streamsToPrune.forEach(name -> Streams.pruneIndices(transaction, name));
     resolveRetainedDeletions(isSnapshot);
@@ -150,6 +154,11 @@ public final class CatalogMirror {
         .filter(index -> index.getStream().isEmpty() && isNew(index.getUuid()))
         .sorted(Comparator.comparing(index -> !ClusterState.isVisible(index)))
         .forEach(this::addPlainIndex);
+    // A promotion would give a hidden index the name of the target that this cluster has skipped.
+    revivedHiddenIndices.stream()
+        .filter(hidden -> findFollowedIndex(hidden.getMergedInto()) == null)
+        .flatMap(hidden -> Stream.ofNullable(findFollowedIndex(hidden.getUuid())))
+        .forEach(transaction::removeIndex);
     DiskShares.runWithExpectedIndices(
         transaction,
         updatedIndices.values().stream()
@@ -489,6 +498,11 @@ public final class CatalogMirror {
         && !transaction.getState().indices().containsKey(uuid)
         && IntStream.range(0, index.getShardCount())
             .allMatch(shard -> updatedShards.contains(new ShardId(uuid, shard)));
+  }
+
+  private boolean isRetained(long uuid) {
+    IndexInfo index = findFollowedIndex(uuid);
+    return index != null && ClusterState.isDeleted(index);
   }
 
   private @Nullable IndexInfo findFollowedIndex(long uuid) {

@@ -10,12 +10,14 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.Unfollow;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
 import dev.convoy.protocol.controller.following.CatalogExport;
+import dev.convoy.protocol.controller.following.CatalogMirror;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
@@ -292,6 +294,32 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     exchangeCatalogs(east, home);
 
     assertThat(home.getState().indices()).isEmpty();
+  }
+
+  @Test
+  void hiddenIndexIsNotRevivedWithoutItsTarget() {
+    home.create("merged");
+    long hiddenUuid = home.getIndex("merged").getUuid();
+    east.update(transaction -> Members.updateMember(transaction, "home", member -> member));
+    east.promote(2);
+    east.create("merged");
+    exchangeCatalogs(east, home);
+    east.deleteIndex("merged");
+    assertThat(east.getState().listDeletedIndices()).hasSize(2);
+    home.promote(3);
+    east.enterEpochOf(home);
+    east.update(
+        transaction ->
+            transaction
+                .getState()
+                .listResources(Resource.Kind.AUTO_FOLLOW_PATTERN)
+                .forEach(transaction::removeResource));
+    east.create("merged");
+
+    east.update(transaction -> CatalogMirror.apply(transaction, home.exportCatalog(0, "east")));
+
+    assertThat(east.getIndex("merged").hasFollow()).isFalse();
+    assertThat(east.getState().indices()).doesNotContainKey(hiddenUuid);
   }
 
   @Test
