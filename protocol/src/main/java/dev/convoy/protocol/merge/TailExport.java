@@ -211,8 +211,14 @@ public final class TailExport {
     return nextSeqNo;
   }
 
-  /** A removal has no origin of its own, so no mark shows whether the requester has it. */
+  /**
+   * A removal has no origin of its own, so no mark shows whether the requester has it. Neither has
+   * an external version that a later operation without one has displaced.
+   */
   static boolean isCovered(DocumentOrigins origins, HighWaterMarks marks) {
+    if (origins.versioning() != null && origins.findExternalVersion() == null) {
+      return false;
+    }
     return !origins.isRemoved() && origins.streamAllOrigins().allMatch(marks::covers);
   }
 
