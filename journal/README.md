@@ -102,6 +102,7 @@ The [manual](../README.md#manual) describes today's.
 | [migration-features](migration-features.md) | Component templates, aliases, addresses and highlighting |
 | [template-types](template-types.md) | The field types of ECS |
 | [write-aliases](write-aliases.md) | Writes through an alias |
+| [composite](composite.md) | Paged buckets, pipelines and their scripts |
 | [external-versions](external-versions.md) | Redelivered records, also across a failover |
 | [name-expressions](name-expressions.md) | Name expressions and atomic catalog requests |
 | [date-formats](date-formats.md) | Correcting date parsing without changing logged records |

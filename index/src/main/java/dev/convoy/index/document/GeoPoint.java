@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
  * "lat,lon"}, {@code "POINT (lon lat)"} or a geohash, which means the cell's south-west corner.
  */
 public record GeoPoint(double latitude, double longitude) {
-  private static final String GEOHASH_DIGITS = "0123456789bcdefghjkmnpqrstuvwxyz";
+  public static final String GEOHASH_DIGITS = "0123456789bcdefghjkmnpqrstuvwxyz";
   private static final int MAX_GEOHASH_LENGTH = 12;
   private static final Pattern WELL_KNOWN_TEXT =
       Pattern.compile("(?i)POINT\\s*+\\(\\s*+(\\S++)\\s++([^\\s)]++)(\\s++[-+.\\de]++)?\\s*+\\)");

@@ -152,12 +152,58 @@ final class RandomSearches {
   String generateAggregationSearch() {
     String query =
         random.nextInt(3) == 0 ? choose("{'match_all':{}}", generateTimeRange()) : generateQuery(2);
+    if (random.nextInt(6) == 0) {
+      return "{'query':%s,'size':0,'aggs':{'tuples':{%s,'aggs':{'m':%s}}}}"
+          .formatted(
+              query,
+              random.nextInt(4) == 0 ? generateMultiTerms() : generateComposite(),
+              choose("{'extended_stats':{'field':'status'}}", "{'max':{'field':'price'}}"));
+    }
     return "{'query':%s,'size':%s,%s'track_total_hits':true,'aggs':{%s}}"
         .formatted(
             query,
             choose("0", "0", "2"),
             generateSort(),
             generateAggregations(random.nextInt(4), true));
+  }
+
+  private String generateMultiTerms() {
+    return "'multi_terms':{'shard_size':10000000,'terms':[{%s},{%s}],'order':{'%s':'desc'}}"
+        .formatted(generateField(true), generateField(false), choose("_count", "_key"));
+  }
+
+  private String generateComposite() {
+    List<String> sources = new ArrayList<>();
+    List<String> after = new ArrayList<>();
+    for (int i = random.nextInt(3); i >= 0; i--) {
+      String[] definitionAndValue =
+          choose(
+                  "'terms':{'field':'"
+                      + choose("user", "tags", "rare", "kind")
+                      + "'|"
+                      + choose("'t1'", "'u2'", "''", "'m'"),
+                  "'terms':{'field':'"
+                      + choose("wide", "sizes", "price", "ratio")
+                      + "'|"
+                      + choose("0", "200", "0.5"),
+                  "'terms':{'field':'address'|'10.0.0.9'",
+                  "'histogram':{'field':'sizes','interval':200|" + choose("200", "250"),
+                  "'date_histogram':{'field':'due','calendar_interval':'month'|1700000000000")
+              .split("\\|", -1);
+      boolean hasMissingBucket = random.nextBoolean();
+      sources.add(
+          "{'s%d':{%s,'order':'%s','missing_bucket':%s}}}"
+              .formatted(i, definitionAndValue[0], choose("asc", "desc"), hasMissingBucket));
+      after.add(
+          "'s%d':%s"
+              .formatted(
+                  i, hasMissingBucket && random.nextInt(3) == 0 ? "null" : definitionAndValue[1]));
+    }
+    return "'composite':{'size':%s,'sources':[%s]%s}"
+        .formatted(
+            choose("1", "7", "300"),
+            String.join(",", sources),
+            choose("", ",'after':{" + String.join(",", after) + "}"));
   }
 
   private String generateSort() {

@@ -10,6 +10,7 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ByteReader;
+import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +27,7 @@ public final class Aggregations {
 
   private final List<String> names = new ArrayList<>();
   private final List<Aggregation> aggregations = new ArrayList<>();
+  final Pipelines pipelines = new Pipelines();
   private int descendantCount;
   private boolean readsUnmatchedDocuments;
 
@@ -33,7 +35,9 @@ public final class Aggregations {
 
   /** Parses the {@code aggs} or {@code aggregations} property of a request body. */
   public static Aggregations parse(JsonNode body, long nowMillis) {
-    return parseLevel(body, nowMillis, 1);
+    Aggregations root = parseLevel(body, nowMillis, 1);
+    root.pipelines.resolveSteps(root, null);
+    return root;
   }
 
   public boolean isEmpty() {
@@ -70,6 +74,7 @@ public final class Aggregations {
     output.limitGrowth(budget);
     var context = new RenderContext(output, fields, budget, typedKeys);
     shardResults.forEach(result -> root.mergeFrom(new ByteReader(result), context));
+    pipelines.applySteps(List.of(Map.entry(0L, root)), context);
     root.renderChildren(context);
   }
 
@@ -92,6 +97,11 @@ public final class Aggregations {
       factories.add(aggregation.planShard(shard, siblings));
     }
     return factories;
+  }
+
+  /** Returns the position of the aggregation {@code name}, or -1. */
+  int findIndex(String name) {
+    return names.indexOf(name);
   }
 
   List<Aggregation> listAggregations() {
@@ -163,10 +173,26 @@ public final class Aggregations {
       Map.Entry<String, JsonNode> definition =
           Options.getSingleEntry(entry.getKey(), entry.getValue(), "aggs", "aggregations");
       Aggregations children = parseLevel(entry.getValue(), nowMillis, depth + 1);
-      level.names.add(entry.getKey());
-      level.aggregations.add(
-          parseAggregation(definition.getKey(), definition.getValue(), children, nowMillis));
-      level.readsUnmatchedDocuments |= level.aggregations.getLast().readsUnmatchedDocuments();
+      String type = definition.getKey();
+      if (type.equals("composite") && depth > 1) {
+        throw ConvoyException.illegalArgument("[composite] must not have a parent aggregation");
+      }
+      Aggregation aggregation =
+          Pipelines.isPipeline(type)
+              ? null
+              : parseAggregation(type, definition.getValue(), children, nowMillis);
+      if (aggregation instanceof BucketAggregation buckets) {
+        children.pipelines.resolveSteps(children, buckets);
+      } else if (children.descendantCount > 0) {
+        throw Options.createError("aggregation [" + type + "] does not accept sub-aggregations");
+      }
+      if (aggregation == null) {
+        level.pipelines.addDefinition(entry.getKey(), definition);
+      } else {
+        level.names.add(entry.getKey());
+        level.aggregations.add(aggregation);
+        level.readsUnmatchedDocuments |= aggregation.readsUnmatchedDocuments();
+      }
       level.descendantCount += 1 + children.descendantCount;
       SearchLimits.checkLimit(
           "the number of aggregations", level.descendantCount, SearchLimits.MAX_AGGREGATION_COUNT);
@@ -176,23 +202,28 @@ public final class Aggregations {
 
   private static Aggregation parseAggregation(
       String type, JsonNode body, Aggregations children, long nowMillis) {
-    Aggregation aggregation =
-        switch (type) {
-          case "terms" -> new TermsAggregation(body, children, nowMillis);
-          case "histogram", "date_histogram" ->
-              new HistogramAggregation(type, body, children, nowMillis);
-          case "range", "date_range" -> new RangeAggregation(type, body, children, nowMillis);
-          case "filter" -> new FilterAggregation(body, children, nowMillis);
-          case "stats", "min", "max", "sum", "avg", "value_count" ->
-              new StatisticsAggregation(type, body, nowMillis);
-          case "cardinality" -> new CardinalityAggregation(body, nowMillis);
-          case "percentiles" -> new PercentilesAggregation(body, nowMillis);
-          case "top_hits" -> new TopHitsAggregation(body, nowMillis);
-          default -> throw Options.createError("unknown or unsupported aggregation [" + type + "]");
-        };
-    if (!children.isEmpty() && !(aggregation instanceof BucketAggregation)) {
-      throw Options.createError("aggregation [" + type + "] does not accept sub-aggregations");
-    }
-    return aggregation;
+    return switch (type) {
+      case "terms" -> new TermsAggregation(body, children, nowMillis);
+      case "histogram", "date_histogram" ->
+          new HistogramAggregation(type, body, children, nowMillis);
+      case "range", "date_range" -> new RangeAggregation(type, body, children, nowMillis);
+      case "filter", "missing" -> new FilterAggregation(type, body, children, nowMillis);
+      case "filters" -> new FiltersAggregation(body, children, nowMillis);
+      case "multi_terms" -> new MultiTermsAggregation(body, children, nowMillis);
+      case "composite" -> new CompositeAggregation(body, children, nowMillis);
+      case "geohash_grid", "geotile_grid" ->
+          new GeoGridAggregation(type, body, children, nowMillis);
+      case "geo_distance" -> new GeoDistanceAggregation(body, children, nowMillis);
+      case "geo_bounds", "geo_centroid" -> PointSummary.parse(type, body, nowMillis);
+      case "extended_stats" -> ExtendedStatistics.parse(body, nowMillis);
+      case "weighted_avg" -> WeightedAverage.parse(body, nowMillis);
+      case "top_metrics" -> new TopMetricsAggregation(body, nowMillis);
+      case "stats", "min", "max", "sum", "avg", "value_count" ->
+          new StatisticsAggregation(type, body, nowMillis);
+      case "cardinality" -> new CardinalityAggregation(body, nowMillis);
+      case "percentiles", "percentile_ranks" -> new PercentilesAggregation(type, body, nowMillis);
+      case "top_hits" -> new TopHitsAggregation(body, nowMillis);
+      default -> throw Options.createError("unknown or unsupported aggregation [" + type + "]");
+    };
   }
 }

@@ -1,7 +1,10 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.model.ByteReader;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A document count and the states of the sub-aggregations over those documents. */
 final class Bucket {
@@ -9,6 +12,7 @@ final class Bucket {
   private final List<String> childNames;
   private final Aggregation.State[] children;
   private long documentCount;
+  private Map<String, PipelineResult> pipelineResults = Map.of();
 
   Bucket(List<String> childNames, Aggregation.State[] children) {
     this.childNames = childNames;
@@ -21,6 +25,22 @@ final class Bucket {
 
   Aggregation.State getChild(int index) {
     return children[index];
+  }
+
+  BucketAggregation.Buckets getChildBuckets(int index) {
+    return (BucketAggregation.Buckets) children[index];
+  }
+
+  void putPipelineResult(String name, PipelineResult result) {
+    if (pipelineResults.isEmpty()) {
+      pipelineResults = new LinkedHashMap<>();
+    }
+    pipelineResults.put(name, result);
+  }
+
+  @Nullable Double findPipelineValue(String name, String metric) {
+    PipelineResult result = pipelineResults.get(name);
+    return result == null ? null : result.metrics().get(metric);
   }
 
   void mergeFrom(ByteReader input, RenderContext context) {
@@ -41,5 +61,6 @@ final class Bucket {
     for (int i = 0; i < children.length; i++) {
       children[i].render(childNames.get(i), context);
     }
+    pipelineResults.forEach((name, result) -> result.render(name, context));
   }
 }

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** An aggregation that assigns documents to keyed buckets, each with its own sub-aggregations. */
@@ -35,11 +37,23 @@ abstract class BucketAggregation implements Aggregation {
   abstract BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories)
       throws IOException;
 
+  /** Returns the buckets of the result in their order, before pipelines change them. */
+  abstract List<Map.Entry<Object, Bucket>> selectBuckets(Buckets buckets, RenderContext context);
+
   abstract void renderBuckets(String name, Buckets buckets, RenderContext context);
 
-  /** Converts a shard's key to the type of the response. */
-  Object convertKey(Object key, RenderContext context) {
-    return key;
+  /** Reads a shard's key, in the type of the response. */
+  Object readKey(ByteReader input, RenderContext context) {
+    return Objects.requireNonNull(Values.read(input));
+  }
+
+  int compareKeys(Object left, Object right) {
+    return Values.compare(left, right);
+  }
+
+  /** Returns the text by which a pipeline names a bucket. */
+  String formatKey(Object key, RenderContext context) {
+    return key.toString();
   }
 
   @Override
@@ -78,7 +92,7 @@ abstract class BucketAggregation implements Aggregation {
   /** Ties break on the ascending key. */
   final Comparator<Map.Entry<Object, Bucket>> createComparator(
       List<BucketSelection.Criterion> order) {
-    Comparator<Map.Entry<Object, Bucket>> comparator = Map.Entry.comparingByKey(Values::compare);
+    Comparator<Map.Entry<Object, Bucket>> comparator = Map.Entry.comparingByKey(this::compareKeys);
     for (BucketSelection.Criterion criterion : order.reversed()) {
       comparator = createComparator(criterion).thenComparing(comparator);
     }
@@ -98,13 +112,20 @@ abstract class BucketAggregation implements Aggregation {
       BucketSelection.Criterion criterion) {
     int sign = criterion.isDescending() ? -1 : 1;
     if (criterion.isKey()) {
-      return (left, right) -> sign * Values.compare(left.getKey(), right.getKey());
+      return (left, right) -> sign * compareKeys(left.getKey(), right.getKey());
     }
     MetricPath path = criterion.metric();
     ToDoubleFunction<Bucket> metric =
         path == null ? bucket -> (double) bucket.getDocumentCount() : children.createAccessor(path);
     // The average of no values is NaN, which sorts last in both directions.
     return Comparator.comparingDouble(entry -> sign * metric.applyAsDouble(entry.getValue()));
+  }
+
+  private static long estimateKeyBytes(@Nullable Object key) {
+    if (key instanceof List<?> tuple) {
+      return tuple.stream().mapToLong(value -> Long.SIZE + estimateKeyBytes(value)).sum();
+    }
+    return key instanceof String text ? 2L * text.length() : 0;
   }
 
   /** The buckets below one parent bucket. */
@@ -118,13 +139,36 @@ abstract class BucketAggregation implements Aggregation {
     long countErrorBound;
 
     int shardCount;
+    private @Nullable List<Map.Entry<Object, Bucket>> selected;
+    private @Nullable List<Map.Entry<Object, Bucket>> shown;
+
+    /** Returns the result of {@link #selectBuckets}. It follows the last merge. */
+    List<Map.Entry<Object, Bucket>> listSelected(RenderContext context) {
+      if (selected == null) {
+        selected = selectBuckets(this, context);
+      }
+      return selected;
+    }
+
+    /** Returns the buckets that the pipelines have left, with their results. */
+    List<Map.Entry<Object, Bucket>> listShown(RenderContext context) {
+      if (shown == null) {
+        shown = children.pipelines.applySteps(listSelected(context), context);
+      }
+      return shown;
+    }
+
+    /** Returns a bucket for each of {@code keys}, even if it has no documents. */
+    List<Map.Entry<Object, Bucket>> listEntries(LongStream keys, RenderContext context) {
+      return keys.mapToObj(
+              key -> Map.<Object, Bucket>entry(key, getOrCreateBucket(key, context.budget)))
+          .toList();
+    }
 
     Bucket getOrCreateBucket(Object key, SearchBudget budget) {
       Bucket bucket = bucketsByKey.get(key);
       if (bucket == null) {
-        if (key instanceof String text) {
-          budget.reserveBytes(2L * text.length());
-        }
+        budget.reserveBytes(estimateKeyBytes(key));
         bucket = children.createBucket(budget);
         bucketsByKey.put(key, bucket);
       }
@@ -147,9 +191,7 @@ abstract class BucketAggregation implements Aggregation {
       countErrorBound += input.readVarLong();
       shardCount++;
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
-        getOrCreateBucket(
-                convertKey(Objects.requireNonNull(Values.read(input)), context), context.budget)
-            .mergeFrom(input, context);
+        getOrCreateBucket(readKey(input, context), context.budget).mergeFrom(input, context);
       }
     }
 

@@ -219,6 +219,12 @@ final class DateIntervals implements HistogramAggregation.Intervals {
     return wasSkipped ? transitionMillis : roundToLength(transitionMillis - 1, length, rules);
   }
 
+  /** Returns the length of a calendar unit or a duration. */
+  static long parseUnitMillis(String text) {
+    TemporalUnit unit = findCalendarUnit(text);
+    return (unit == null ? Quantities.parseDuration("unit", text) : unit.getDuration()).toMillis();
+  }
+
   private static long parseOffset(String text) {
     String magnitude = text.startsWith("+") || text.startsWith("-") ? text.substring(1) : text;
     long millis = Quantities.parseDuration("offset", magnitude).toMillis();

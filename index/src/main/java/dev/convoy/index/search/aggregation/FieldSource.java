@@ -11,6 +11,7 @@ import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordText;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.ValueParser;
+import dev.convoy.index.search.common.Values;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
@@ -116,6 +117,29 @@ final class FieldSource {
     return number;
   }
 
+  /** Returns the bucket key that {@code text} spells for {@code field}. */
+  Object parseKey(MappedField field, String text) {
+    FieldType type = field.type();
+    if (type.isStoredAsTerm()) {
+      return type == FieldType.IP ? IpAddress.parse(text) : text;
+    }
+    if (!type.isNumber()) {
+      return parser.parseStoredValue(field, text);
+    }
+    BigDecimal number = Options.parseDecimal(name, text);
+    if (!type.isFloatingPoint() && number.compareTo(BigDecimal.valueOf(number.longValue())) == 0) {
+      return number.longValue();
+    }
+    return Values.decodeKey(FieldType.DOUBLE, FieldType.DOUBLE.encodeDouble(number.doubleValue()));
+  }
+
+  /** Returns the text of a bucket key. */
+  String formatKey(RenderContext context, Object key) {
+    return Objects.requireNonNullElse(
+        formatValue(context, key),
+        TermsAggregation.widenKey(getField(context).type(), key).toString());
+  }
+
   /** Returns the field as the shard reads it. */
   ValueSource openValues(ShardContext shard) {
     MappedField field = getField(shard);
@@ -187,6 +211,9 @@ final class FieldSource {
   }
 
   private boolean supportsType(FieldType type) {
+    if (unmappedField.type() == FieldType.GEO_POINT) {
+      return type == FieldType.GEO_POINT;
+    }
     return type.isStoredAsLong()
         || (type.isStoredAsTerm() && unmappedField.type().isStoredAsTerm());
   }

@@ -9,22 +9,37 @@ import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.QuerySize;
+import dev.convoy.model.Json;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/** One bucket with the documents that match a query. */
+/** One bucket with the documents that match a query, or in which a field is {@code missing}. */
 final class FilterAggregation extends BucketAggregation {
   private static final Object KEY = 0L;
 
+  private final String type;
   final JsonNode query;
   final long nowMillis;
 
-  FilterAggregation(JsonNode query, Aggregations children, long nowMillis) {
+  FilterAggregation(String type, JsonNode body, Aggregations children, long nowMillis) {
     super(children);
-    this.query = query;
+    this.type = type;
+    this.query =
+        type.equals("missing")
+            ? negateQueries(List.of(Json.MAPPER.createObjectNode().set("exists", body)))
+            : body;
     this.nowMillis = nowMillis;
+  }
+
+  /** Returns the query for the documents that match none of {@code queries}. */
+  static JsonNode negateQueries(List<JsonNode> queries) {
+    ObjectNode negation = Json.MAPPER.createObjectNode();
+    negation.putObject("bool").putArray("must_not").addAll(queries);
+    return negation;
   }
 
   @Override
@@ -56,8 +71,13 @@ final class FilterAggregation extends BucketAggregation {
   }
 
   @Override
+  List<Map.Entry<Object, Bucket>> selectBuckets(Buckets buckets, RenderContext context) {
+    return List.of(Map.entry(KEY, buckets.getOrCreateBucket(KEY, context.budget)));
+  }
+
+  @Override
   void renderBuckets(String name, Buckets buckets, RenderContext context) {
-    context.startResult("filter", name);
-    buckets.getOrCreateBucket(KEY, context.budget).renderAndClose(context);
+    context.startResult(type, name);
+    buckets.listShown(context).getFirst().getValue().renderAndClose(context);
   }
 }

@@ -61,10 +61,7 @@ final class HistogramAggregation extends BucketAggregation {
     Options options = Options.parse(type, body, supported.toArray(String[]::new));
     this.type = type;
     source = new FieldSource(type, options, nowMillis, isDate ? FieldType.DATE : FieldType.DOUBLE);
-    intervals =
-        isDate
-            ? DateIntervals.parse(options)
-            : new NumericIntervals(options.getDouble("interval"), options.getDouble("offset", 0));
+    intervals = parseIntervals(type, options);
     minDocumentCount = options.getCount("min_doc_count", 0);
     keyed = options.getBoolean("keyed", false);
     extendedBounds = options.get("extended_bounds");
@@ -87,24 +84,42 @@ final class HistogramAggregation extends BucketAggregation {
   }
 
   @Override
-  void renderBuckets(String name, Buckets buckets, RenderContext context) {
+  List<Map.Entry<Object, Bucket>> selectBuckets(Buckets buckets, RenderContext context) {
     if (minDocumentCount == 0) {
       addEmptyBuckets(buckets, context);
     }
+    List<Map.Entry<Object, Bucket>> entries = buckets.sortEntries(order);
+    entries.removeIf(entry -> entry.getValue().getDocumentCount() < minDocumentCount);
+    // The empty buckets stop at the limit, so a pipeline must not hide that it is exceeded.
+    RenderContext.checkBucketCount(entries.size());
+    return entries;
+  }
+
+  @Override
+  String formatKey(Object interval, RenderContext context) {
+    Number key = intervals.getKey((Long) interval);
+    return Objects.toString(source.formatValue(context, key), key.toString());
+  }
+
+  @Override
+  void renderBuckets(String name, Buckets buckets, RenderContext context) {
     context.startResult(type, name);
     context.startContainer("buckets", keyed);
-    for (Map.Entry<Object, Bucket> entry : buckets.sortEntries(order)) {
-      if (entry.getValue().getDocumentCount() >= minDocumentCount) {
-        Number key = intervals.getKey((Long) entry.getKey());
-        context.startBucket(
-            keyed ? Objects.toString(source.formatValue(context, key), key.toString()) : null);
-        source.renderText(context, "key", key);
-        context.json.writeName("key");
-        Values.render(context.json, key);
-        entry.getValue().renderAndClose(context);
-      }
+    for (Map.Entry<Object, Bucket> entry : buckets.listShown(context)) {
+      Number key = intervals.getKey((Long) entry.getKey());
+      context.startBucket(keyed ? formatKey(entry.getKey(), context) : null);
+      source.renderText(context, "key", key);
+      context.json.writeName("key");
+      Values.render(context.json, key);
+      entry.getValue().renderAndClose(context);
     }
     context.endContainerAndResult(keyed);
+  }
+
+  static Intervals parseIntervals(String type, Options options) {
+    return type.equals("date_histogram")
+        ? DateIntervals.parse(options)
+        : new NumericIntervals(options.getDouble("interval"), options.getDouble("offset", 0));
   }
 
   private void addEmptyBuckets(Buckets buckets, RenderContext context) {

@@ -14,38 +14,48 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Percentiles of a {@link Distribution}. */
+/** The {@code percentiles} or the {@code percentile_ranks} of a {@link Distribution}. */
 final class PercentilesAggregation implements Aggregation {
   private static final int RENDERED_VALUE_BYTES = 56;
 
   final FieldSource source;
+  private final boolean computesRanks;
+
+  /** For ranks, the values. */
   private final double[] percents;
+
   private final boolean keyed;
 
-  PercentilesAggregation(JsonNode body, long nowMillis) {
+  PercentilesAggregation(String type, JsonNode body, long nowMillis) {
+    computesRanks = type.equals("percentile_ranks");
+    String key = computesRanks ? "values" : "percents";
     Options options =
         Options.parse(
-            "percentiles",
+            type,
             Options.removeDefaults(body, Map.of("tdigest", "{\"compression\":100.0}")),
             "field",
-            "percents",
+            key,
             "keyed",
             "missing",
             "format");
-    source = new FieldSource("percentiles", options, nowMillis, FieldType.DOUBLE);
+    source = new FieldSource(type, options, nowMillis, FieldType.DOUBLE);
     keyed = options.getBoolean("keyed", true);
     percents =
-        options.has("percents")
-            ? options.getStrings("percents").stream()
-                .mapToDouble(text -> Options.parseDecimal("percents", text).doubleValue())
+        options.has(key) || computesRanks
+            ? options.getStrings(key).stream()
+                .mapToDouble(text -> Options.parseDecimal(key, text).doubleValue())
                 .sorted()
                 .distinct()
                 .toArray()
             : new double[] {1, 5, 25, 50, 75, 95, 99};
-    if (percents.length == 0 || percents[0] < 0 || percents[percents.length - 1] > 100) {
+    if (computesRanks && percents.length == 0) {
+      throw Options.createError("[percentile_ranks] requires [values]");
+    }
+    if (!computesRanks
+        && (percents.length == 0 || percents[0] < 0 || percents[percents.length - 1] > 100)) {
       throw Options.createError("[percents] requires one or more values from 0 to 100");
     }
-    SearchLimits.checkLimit("[percents] length", percents.length, SearchLimits.MAX_CLAUSE_COUNT);
+    SearchLimits.checkLimit("[" + key + "] length", percents.length, SearchLimits.MAX_CLAUSE_COUNT);
   }
 
   @Override
@@ -72,7 +82,7 @@ final class PercentilesAggregation implements Aggregation {
   @Override
   public Aggregator.Factory planShard(
       ShardContext shard, Map<Object, Aggregator.Factory> siblings) {
-    return new PercentilesAggregator.Plan(source.openValues(shard));
+    return new PercentilesAggregator.Plan(source.openValues(shard), computesRanks);
   }
 
   private final class Result implements State {
@@ -91,6 +101,9 @@ final class PercentilesAggregation implements Aggregation {
 
     @Override
     public double getMetric(String metricName) {
+      if (computesRanks) {
+        return distribution.computeRank(Double.parseDouble(metricName));
+      }
       if (cachedPercentile == null || !cachedPercentile.name.equals(metricName)) {
         cachedPercentile =
             new Percentile(
@@ -101,21 +114,32 @@ final class PercentilesAggregation implements Aggregation {
 
     @Override
     public void render(String name, RenderContext context) {
-      double[] results = distribution.computePercentiles(percents);
+      double[] results =
+          computesRanks
+              ? Arrays.stream(percents).map(distribution::computeRank).toArray()
+              : distribution.computePercentiles(percents);
       context.budget.reserveBytes((long) results.length * RENDERED_VALUE_BYTES);
-      context.startResult("tdigest_percentiles", name);
+      context.startResult(computesRanks ? "tdigest_percentile_ranks" : "tdigest_percentiles", name);
       context.startContainer("values", keyed);
       for (int i = 0; i < percents.length; i++) {
         if (keyed) {
-          source.renderMetric(context, Double.toString(percents[i]), results[i]);
+          renderValue(context, Double.toString(percents[i]), results[i]);
         } else {
           context.json.writeStartObject();
           context.json.writeNumberProperty("key", percents[i]);
-          source.renderMetric(context, "value", results[i]);
+          renderValue(context, "value", results[i]);
           context.json.writeEndObject();
         }
       }
       context.endContainerAndResult(keyed);
+    }
+
+    private void renderValue(RenderContext context, String property, double value) {
+      if (computesRanks) {
+        context.writeFinite(property, value);
+      } else {
+        source.renderMetric(context, property, value);
+      }
     }
   }
 }

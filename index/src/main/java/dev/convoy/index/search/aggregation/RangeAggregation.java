@@ -14,8 +14,10 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -85,14 +87,23 @@ final class RangeAggregation extends BucketAggregation {
   }
 
   @Override
+  List<Map.Entry<Object, Bucket>> selectBuckets(Buckets buckets, RenderContext context) {
+    return buckets.listEntries(
+        resolveRanges(source.getField(context)).stream().mapToLong(Range::index), context);
+  }
+
+  @Override
+  String formatKey(Object key, RenderContext context) {
+    return formatRange(parseRange(source.getField(context), ((Long) key).intValue()), context);
+  }
+
+  @Override
   void renderBuckets(String name, Buckets buckets, RenderContext context) {
     context.startResult(type, name);
     context.startContainer("buckets", keyed);
-    for (Range range : resolveRanges(source.getField(context))) {
-      String key =
-          range.label != null
-              ? range.label
-              : formatBound(context, range.from.value) + "-" + formatBound(context, range.to.value);
+    for (Map.Entry<Object, Bucket> entry : buckets.listShown(context)) {
+      Range range = parseRange(source.getField(context), ((Long) entry.getKey()).intValue());
+      String key = formatRange(range, context);
       context.startBucket(keyed ? key : null);
       if (!keyed) {
         context.json.writeStringProperty("key", key);
@@ -103,9 +114,15 @@ final class RangeAggregation extends BucketAggregation {
       if (Double.isFinite(range.to.value)) {
         source.renderMetric(context, "to", range.to.value);
       }
-      buckets.getOrCreateBucket(range.index, context.budget).renderAndClose(context);
+      entry.getValue().renderAndClose(context);
     }
     context.endContainerAndResult(keyed);
+  }
+
+  private String formatRange(Range range, RenderContext context) {
+    return range.label != null
+        ? range.label
+        : formatBound(context, range.from.value) + "-" + formatBound(context, range.to.value);
   }
 
   private String formatBound(RenderContext context, double bound) {
@@ -115,19 +132,21 @@ final class RangeAggregation extends BucketAggregation {
   }
 
   List<Range> resolveRanges(MappedField field) {
-    List<Range> ranges = new ArrayList<>();
-    for (Options range : definitions) {
-      ranges.add(
-          new Range(
-              ranges.size(),
-              range.findString("key"),
-              parseBound(field, range, "from", Double.NEGATIVE_INFINITY),
-              parseBound(field, range, "to", Double.POSITIVE_INFINITY)));
-    }
-    ranges.sort(
-        Comparator.<Range>comparingDouble(range -> range.from.value)
-            .thenComparingDouble(range -> range.to.value));
-    return ranges;
+    return IntStream.range(0, definitions.size())
+        .mapToObj(index -> parseRange(field, index))
+        .sorted(
+            Comparator.<Range>comparingDouble(range -> range.from.value)
+                .thenComparingDouble(range -> range.to.value))
+        .toList();
+  }
+
+  private Range parseRange(MappedField field, int index) {
+    Options range = definitions.get(index);
+    return new Range(
+        index,
+        range.findString("key"),
+        parseBound(field, range, "from", Double.NEGATIVE_INFINITY),
+        parseBound(field, range, "to", Double.POSITIVE_INFINITY));
   }
 
   private Bound parseBound(MappedField field, Options range, String key, double defaultValue) {

@@ -33,6 +33,15 @@ final class RenderContext {
     json.writeObjectPropertyStart(typedKeys ? type + "#" + name : name);
   }
 
+  /** Writes null in place of a number that JSON cannot represent. */
+  void writeFinite(String property, double value) {
+    if (Double.isFinite(value)) {
+      json.writeNumberProperty(property, value);
+    } else {
+      json.writeNullProperty(property);
+    }
+  }
+
   /** Opens an object if {@code keyed}, and otherwise an array. */
   void startContainer(String property, boolean keyed) {
     json.writeName(property);
@@ -45,15 +54,19 @@ final class RenderContext {
 
   /** Opens the object of a bucket, as the property {@code key} unless that is null. */
   void startBucket(@Nullable String key) {
-    if (++bucketCount > SearchLimits.MAX_BUCKET_COUNT) {
-      throw new ConvoyException(
-          ErrorCode.TOO_MANY_BUCKETS,
-          "the response would have more than [" + SearchLimits.MAX_BUCKET_COUNT + "] buckets");
-    }
+    checkBucketCount(++bucketCount);
     if (key != null) {
       json.writeName(key);
     }
     json.writeStartObject();
+  }
+
+  static void checkBucketCount(int count) {
+    if (count > SearchLimits.MAX_BUCKET_COUNT) {
+      throw new ConvoyException(
+          ErrorCode.TOO_MANY_BUCKETS,
+          "the response would have more than [" + SearchLimits.MAX_BUCKET_COUNT + "] buckets");
+    }
   }
 
   /** Closes what {@link #startContainer} and {@link #startResult} opened. */

@@ -6,6 +6,9 @@ import dev.convoy.index.search.aggregator.TopHitsAggregator;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.hit.FieldFetcher;
+import dev.convoy.index.search.hit.Highlighter;
+import dev.convoy.index.search.hit.HitDecorator;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.HitRequest;
@@ -18,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 /** The best hits of each parent bucket. */
 final class TopHitsAggregation implements Aggregation {
   final HitRequest request;
+  private final JsonNode body;
   private final long nowMillis;
 
   TopHitsAggregation(JsonNode body, long nowMillis) {
@@ -31,7 +35,10 @@ final class TopHitsAggregation implements Aggregation {
             "_source",
             "version",
             "seq_no_primary_term",
-            "track_scores");
+            "track_scores",
+            "fields",
+            "docvalue_fields");
+    this.body = body;
     this.request = HitRequest.parse(options, 3, SearchLimits.MAX_TOP_HITS_WINDOW);
     this.nowMillis = nowMillis;
     if (request.size() == 0) {
@@ -42,6 +49,7 @@ final class TopHitsAggregation implements Aggregation {
   @Override
   public void resolveFields(FieldLookup lookup) {
     var _ = createPlan(lookup);
+    var _ = createDecorator(lookup);
   }
 
   @Override
@@ -57,7 +65,15 @@ final class TopHitsAggregation implements Aggregation {
   @Override
   public Aggregator.Factory planShard(
       ShardContext shard, Map<Object, Aggregator.Factory> siblings) {
-    return new TopHitsAggregator.Plan(request, createPlan(shard.getLookup()), shard.getSearcher());
+    return new TopHitsAggregator.Plan(
+        request,
+        createPlan(shard.getLookup()),
+        createDecorator(shard.getLookup()),
+        shard.getSearcher());
+  }
+
+  HitDecorator createDecorator(FieldLookup lookup) {
+    return new HitDecorator(Highlighter.NONE, new FieldFetcher(body, lookup.getMapping()));
   }
 
   HitPlan createPlan(FieldLookup lookup) {

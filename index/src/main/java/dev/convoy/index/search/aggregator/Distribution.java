@@ -32,6 +32,15 @@ public final class Distribution {
     return computePercentiles(new double[] {percent})[0];
   }
 
+  /** Returns the percentage of the numbers that are at most {@code value}, or NaN. */
+  public double computeRank(double value) {
+    long count = 0;
+    for (int index = 0; index < size; index++) {
+      count += Double.longBitsToDouble(keys[index]) <= value ? counts[index] : 0;
+    }
+    return 100.0 * (double) count / (double) totalCount;
+  }
+
   /**
    * Percentile p is the number with zero-based rank {@code floor(p / 100 * totalCount)}, or NaN.
    * {@code percents} must ascend.

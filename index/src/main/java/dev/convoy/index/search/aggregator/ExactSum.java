@@ -32,6 +32,15 @@ public final class ExactSum {
     }
   }
 
+  /** Adds the rounded product, or the exact one if that overflows a double. */
+  public void addProduct(double left, double right) {
+    if (Double.isFinite(left * right)) {
+      add(left * right);
+    } else {
+      remainder = remainder.add(new BigDecimal(left).multiply(new BigDecimal(right)));
+    }
+  }
+
   void addAll(ExactSum other) {
     add(other.high);
     add(other.low);

@@ -6,6 +6,7 @@ import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns documents to the keys of a bucket aggregation. A key is a long with one meaning in all
@@ -37,6 +38,11 @@ public interface KeySource {
   /** Returns true only if {@link #compareKeys} is the numeric order. */
   default boolean hasOrderedKeys() {
     return false;
+  }
+
+  /** Returns all keys by {@link #compareKeys}, or null if that is their numeric order. */
+  default int @Nullable [] listKeysInOrder() {
+    return null;
   }
 
   /**

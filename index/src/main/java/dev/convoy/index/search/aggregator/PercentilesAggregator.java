@@ -6,7 +6,7 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.model.ByteWriter;
 
-/** Collects a {@link Distribution} per bucket. The name of a metric is its percent. */
+/** Collects a {@link Distribution} per bucket. The name of a metric is its percent or value. */
 public final class PercentilesAggregator implements Aggregator {
   private static final int STATE_BYTES = 256;
 
@@ -14,15 +14,16 @@ public final class PercentilesAggregator implements Aggregator {
   private static final int MAX_BOUNDED_COUNT = 64;
 
   private final ValueSource source;
+  private final boolean computesRanks;
   private final SearchBudget budget;
   private final BucketStates<NumberCounter> counters;
   private double[] numbers = new double[0];
 
   /** Creates the aggregators of one field. */
-  public record Plan(ValueSource source) implements Factory {
+  public record Plan(ValueSource source, boolean computesRanks) implements Factory {
     @Override
     public Aggregator createAggregator(Scope scope) {
-      return new PercentilesAggregator(source, scope.budget());
+      return new PercentilesAggregator(this, scope.budget());
     }
 
     @Override
@@ -31,8 +32,9 @@ public final class PercentilesAggregator implements Aggregator {
     }
   }
 
-  private PercentilesAggregator(ValueSource source, SearchBudget budget) {
-    this.source = source;
+  private PercentilesAggregator(Plan plan, SearchBudget budget) {
+    this.source = plan.source;
+    this.computesRanks = plan.computesRanks;
     this.budget = budget;
     this.counters = new BucketStates<>(() -> new NumberCounter(budget), STATE_BYTES, budget);
   }
@@ -80,10 +82,11 @@ public final class PercentilesAggregator implements Aggregator {
 
   @Override
   public double getMetric(int bucket, MetricPath path) {
-    return counters
-        .getState(bucket)
-        .getResult()
-        .computePercentile(Double.parseDouble(path.metricName()));
+    Distribution distribution = counters.getState(bucket).getResult();
+    double argument = Double.parseDouble(path.metricName());
+    return computesRanks
+        ? distribution.computeRank(argument)
+        : distribution.computePercentile(argument);
   }
 
   @Override

@@ -103,8 +103,8 @@ public final class ShardContext {
     return keys;
   }
 
-  /** Returns the distinct keys of the matches, in order. */
-  public long[] listKeys(KeySource keys, boolean isDescending) throws IOException {
+  /** Returns the distinct keys of the matches, in numeric order. */
+  public long[] listDistinctKeys(KeySource keys) throws IOException {
     var plan = new BucketPlan(this, keys, BucketSelection.ALL, List.of());
     Siblings counted =
         AggregationPass.runPass(
@@ -113,8 +113,15 @@ public final class ShardContext {
             Aggregator.Route.ROOT,
             new Aggregator.Scope(1, matchCount, false, budget));
     long[] listed = ((BucketAggregator) counted.getAggregator(0)).listKeys(0);
-    budget.reserveBytes((long) SORTED_KEY_BYTES * listed.length);
+    budget.reserveBytes((long) Long.BYTES * listed.length);
     Arrays.sort(listed);
+    return listed;
+  }
+
+  /** Returns the distinct keys of the matches, in the order of their values. */
+  public long[] listKeys(KeySource keys, boolean isDescending) throws IOException {
+    long[] listed = listDistinctKeys(keys);
+    budget.reserveBytes((long) SORTED_KEY_BYTES * listed.length);
     Comparator<Long> order = keys::compareKeys;
     return Arrays.stream(listed)
         .boxed()

@@ -26,7 +26,14 @@ public final class Statistics {
     };
   }
 
-  void writeTo(ByteWriter output) {
+  public void addValue(double value) {
+    count++;
+    min = Math.min(min, value);
+    max = Math.max(max, value);
+    sum.add(value);
+  }
+
+  public void writeTo(ByteWriter output) {
     output.writeVarLong(count);
     Values.writeDouble(output, min);
     Values.writeDouble(output, max);

@@ -219,6 +219,41 @@ final class TermKeys implements KeySource {
         : readTerm((int) left).compareTo(readTerm((int) right));
   }
 
+  @Override
+  public int @Nullable [] listKeysInOrder() {
+    if (baseCount == 0 || extraTerms.isEmpty()) {
+      return null;
+    }
+    var order = new int[baseCount + extraTerms.size()];
+    int count = 0;
+    int baseKey = 0;
+    for (int extraKey = baseCount; extraKey < order.length; extraKey++) {
+      for (int end = findBaseKeyAbove(extraKey, baseKey); baseKey < end; baseKey++) {
+        order[count++] = baseKey;
+      }
+      order[count++] = extraKey;
+    }
+    while (baseKey < baseCount) {
+      order[count++] = baseKey++;
+    }
+    return order;
+  }
+
+  /** Searches upward from {@code start} in doubling steps, and then by bisection. */
+  private int findBaseKeyAbove(int extraKey, int start) {
+    int low = start;
+    int high = baseCount;
+    for (long step = 1; low < high; step = Math.min(2 * step, baseCount)) {
+      int probe = (int) Math.min(low + step - 1, (low + high) >>> 1);
+      if (compareKeys(probe, extraKey) < 0) {
+        low = probe + 1;
+      } else {
+        high = probe;
+      }
+    }
+    return low;
+  }
+
   private BytesRef readTerm(int key) {
     if (key < baseCount) {
       return baseReader.readTerm(key);

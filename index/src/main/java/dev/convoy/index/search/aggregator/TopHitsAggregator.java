@@ -28,7 +28,8 @@ public final class TopHitsAggregator implements Aggregator {
   private long[] rejectedRanks = LongsRef.EMPTY_LONGS;
 
   /** Creates the aggregators of one request. */
-  public record Plan(HitRequest request, HitPlan hits, SnapshotSearcher searcher)
+  public record Plan(
+      HitRequest request, HitPlan hits, HitDecorator decorator, SnapshotSearcher searcher)
       implements Factory {
     @Override
     public Aggregator createAggregator(Scope scope) {
@@ -95,7 +96,7 @@ public final class TopHitsAggregator implements Aggregator {
     output.writeVarLong(matchCounts[bucket]);
     queues
         .getState(bucket)
-        .fetchDocuments(_ -> plan.searcher.getSnapshot(), _ -> HitDecorator.NONE, budget)
+        .fetchDocuments(_ -> plan.searcher.getSnapshot(), _ -> plan.decorator, budget)
         .writeTo(output);
   }
 }

@@ -49,6 +49,11 @@ public final class GeoQueries {
     };
   }
 
+  /** Parses a box in the spellings of {@code geo_bounding_box}. */
+  public static ValuePredicate.Box parseBounds(JsonNode node) {
+    return createBoxPredicate(parseBox(node));
+  }
+
   static Query compileBoundingBox(JsonNode body, FieldLookup lookup) {
     String type = "geo_bounding_box";
     FieldClause clause = parseClause(type, body);
@@ -113,7 +118,7 @@ public final class GeoQueries {
    * Matches the same encoded edges as Lucene's box queries. For those, no point is at a latitude of
    * exactly 90 or a longitude of exactly 180.
    */
-  private static ValuePredicate createBoxPredicate(Rectangle box) {
+  private static ValuePredicate.Box createBoxPredicate(Rectangle box) {
     long bottom = box.minLat == 90 ? 1L << 31 : GeoEncodingUtils.encodeLatitudeCeil(box.minLat);
     long top = GeoEncodingUtils.encodeLatitude(box.maxLat) + 1L;
     long left = box.minLon == 180 ? 1L << 31 : GeoEncodingUtils.encodeLongitudeCeil(box.minLon);

@@ -28,6 +28,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
@@ -113,6 +114,15 @@ public final class ReferenceAggregator {
         }
         case RangeAggregation ranges -> writeRanges(ranges, matches, output);
         case FilterAggregation filter -> writeFilter(filter, matches, output);
+        case CompositeAggregation composite -> writeComposite(composite, matches, output);
+        case MultiTermsAggregation terms -> writeMultiTerms(terms, matches, output);
+        case SummaryAggregation summaries -> {
+          Summary summary = summaries.factory().get();
+          for (Object stored : readAllValues(summaries.source(), matches)) {
+            summary.addValue(summaries.source().getField(shard).type(), (Long) stored, 1);
+          }
+          summary.writeTo(output);
+        }
         case StatisticsAggregation statistics ->
             writeStatistics(statistics.source, matches, output);
         case CardinalityAggregation cardinality -> writeHashes(cardinality, matches, output);
@@ -190,9 +200,78 @@ public final class ReferenceAggregator {
     output.writeVarLong(0);
     output.writeVarLong(buckets.size());
     for (Map.Entry<Object, List<Match>> bucket : buckets.entrySet()) {
-      Values.write(output, bucket.getKey());
+      (bucket.getKey() instanceof List<?> tuple ? tuple : List.of(bucket.getKey()))
+          .forEach(value -> Values.write(output, value));
       writeBucket(aggregation.children, bucket.getValue(), output);
     }
+  }
+
+  /** Writes all buckets that follow {@code after}, and leaves the page to the coordinator. */
+  private void writeComposite(
+      CompositeAggregation composite, List<Match> matches, ByteWriter output) throws IOException {
+    Map<Object, List<Match>> buckets = new HashMap<>();
+    for (Match match : matches) {
+      List<List<Object>> tuples = List.of(List.of());
+      for (CompositeSource source : composite.sources) {
+        FieldType type = source.field.getField(shard).type();
+        List<Object> keys = new ArrayList<>();
+        for (Object value : readValues(source.field, match)) {
+          keys.add(
+              source.intervals == null
+                  ? decodeKey(source.field, value)
+                  : source.intervals.findInterval(type.decodeDouble((Long) value)));
+        }
+        if (keys.isEmpty() && source.missing != OrderedKeys.Missing.NOWHERE) {
+          keys.add(null);
+        }
+        tuples = extendTuples(tuples, keys);
+      }
+      tuples.forEach(tuple -> buckets.computeIfAbsent(tuple, _ -> new ArrayList<>()).add(match));
+    }
+    if (!composite.after.isMissingNode()) {
+      buckets.keySet().removeIf(tuple -> compareWithAfter(composite, (List<?>) tuple) <= 0);
+    }
+    writeBuckets(composite, buckets, output);
+  }
+
+  private int compareWithAfter(CompositeAggregation composite, List<?> tuple) {
+    int order = 0;
+    for (int i = 0; order == 0 && i < tuple.size(); i++) {
+      CompositeSource source = composite.sources.get(i);
+      Object key = tuple.get(i);
+      order =
+          source.compareValues(
+              key == null || source.intervals == null ? key : source.intervals.getKey((Long) key),
+              source.parseValue(source.field.getField(shard), composite.after.get(source.name)));
+    }
+    return order;
+  }
+
+  /** Drops no bucket, so the request needs a {@code shard_size} above their number. */
+  private void writeMultiTerms(MultiTermsAggregation terms, List<Match> matches, ByteWriter output)
+      throws IOException {
+    Map<Object, List<Match>> buckets = new HashMap<>();
+    for (Match match : matches) {
+      List<List<Object>> tuples = List.of(List.of());
+      for (FieldSource source : terms.sources) {
+        tuples =
+            extendTuples(
+                tuples,
+                readValues(source, match).stream().map(value -> decodeKey(source, value)).toList());
+      }
+      tuples.forEach(tuple -> buckets.computeIfAbsent(tuple, _ -> new ArrayList<>()).add(match));
+    }
+    writeBuckets(terms, buckets, output);
+  }
+
+  private static List<List<Object>> extendTuples(List<List<Object>> tuples, List<Object> values) {
+    return tuples.stream()
+        .flatMap(
+            tuple ->
+                values.stream()
+                    .distinct()
+                    .map(value -> Stream.concat(tuple.stream(), Stream.of(value)).toList()))
+        .toList();
   }
 
   /** Orders the buckets as the coordinator does, and keeps the first ones. */
@@ -200,7 +279,7 @@ public final class ReferenceAggregator {
       throws IOException {
     var groups =
         groupMatches(terms.source, matches, value -> List.of(decodeKey(terms.source, value)));
-    if (terms.minDocumentCount == 0) {
+    if (terms.ranking.minDocumentCount == 0) {
       readAllValues(terms.source, findMatches(shard.getSearcher(), MatchAllDocsQuery.INSTANCE))
           .forEach(value -> groups.putIfAbsent(decodeKey(terms.source, value), List.of()));
     }
@@ -218,14 +297,15 @@ public final class ReferenceAggregator {
       bucket.mergeFrom(new ByteReader(results.get(group.getKey())), context);
       buckets.add(Map.entry(group.getKey(), bucket));
     }
-    buckets.sort(terms.order);
-    int keptCount = Math.min(terms.shardSize, buckets.size());
+    buckets.sort(terms.ranking.order);
+    int keptCount = Math.min(terms.ranking.shardSize, buckets.size());
     LongSummaryStatistics dropped =
         buckets.stream()
             .skip(keptCount)
             .mapToLong(bucket -> bucket.getValue().getDocumentCount())
             .summaryStatistics();
-    boolean isExact = terms.criteria.getFirst().isKey() && terms.minDocumentCount <= 1;
+    boolean isExact =
+        terms.ranking.criteria.getFirst().isKey() && terms.ranking.minDocumentCount <= 1;
     output.writeVarLong(dropped.getSum());
     output.writeVarLong(isExact ? 0 : Math.max(0, dropped.getMax()));
     output.writeVarLong(keptCount);

@@ -1,0 +1,177 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.search.aggregator.BatchKeys;
+import dev.convoy.index.search.aggregator.KeySource;
+import dev.convoy.index.search.aggregator.ShardContext;
+import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.Fields;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.index.search.query.RegularExpressions;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.internal.hppc.LongHashSet;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.RegExp;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The {@code include} and {@code exclude} options of {@code terms}. */
+final class IncludedTerms {
+  /** The seed with which Elasticsearch assigns terms to partitions. */
+  private static final int PARTITION_SEED = 31;
+
+  private final FieldSource source;
+  private final JsonNode include;
+  private final JsonNode exclude;
+  private final @Nullable CharacterRunAutomaton includePattern;
+  private final @Nullable CharacterRunAutomaton excludePattern;
+  private final int partition;
+  private final int partitionCount;
+
+  IncludedTerms(Options options, FieldSource source) {
+    this.source = source;
+    include = options.get("include");
+    exclude = options.get("exclude");
+    includePattern = compilePattern("include", include);
+    excludePattern = compilePattern("exclude", exclude);
+    if (include.isObject()) {
+      Options partitions = Options.parse("include", include, "partition", "num_partitions");
+      partition = partitions.getCount("partition", Integer.MAX_VALUE);
+      partitionCount = partitions.getCount("num_partitions", 0);
+    } else {
+      partition = 0;
+      partitionCount = 1;
+    }
+    if (partition >= partitionCount || exclude.isObject()) {
+      throw ConvoyException.illegalArgument(
+          "only [include] can be an object, with a [partition] below its [num_partitions]");
+    }
+  }
+
+  /** Returns {@code keys} without those that the options reject among the matches. */
+  KeySource filterKeys(KeySource keys, ShardContext shard) throws IOException {
+    if (include.isMissingNode() && exclude.isMissingNode()) {
+      return keys;
+    }
+    MappedField field = source.getField(shard);
+    if ((includePattern != null || excludePattern != null) && field.type() != FieldType.KEYWORD) {
+      throw Fields.createTypeError(field, "a regular expression in include or exclude");
+    }
+    Set<Object> included = parseValues(field, include);
+    Set<Object> excluded = parseValues(field, exclude);
+    long[] candidates = shard.listDistinctKeys(keys);
+    shard.getBudget().reserveBytes(3L * Long.BYTES * candidates.length);
+    var accepted = new LongHashSet();
+    var encoded = new ByteWriter(Long.SIZE);
+    for (int i = 0; i < candidates.length; i++) {
+      if (i % ColumnValues.BATCH_SIZE == 0) {
+        shard.getBudget().checkDeadline();
+      }
+      encoded.truncate(0);
+      keys.writeKey(candidates[i], encoded);
+      Object value =
+          Objects.requireNonNull(Values.read(new ByteReader(encoded.array(), 0, encoded.length())));
+      if ((!include.isArray() || included.contains(value))
+          && !excluded.contains(value)
+          && acceptsText(value.toString())) {
+        accepted.add(candidates[i]);
+      }
+    }
+    return new AcceptedKeys(keys, accepted);
+  }
+
+  private boolean acceptsText(String text) {
+    return (includePattern == null || includePattern.run(text))
+        && (excludePattern == null || !excludePattern.run(text))
+        && (partitionCount == 1
+            || Math.floorMod(
+                    StringHelper.murmurhash3_x86_32(new BytesRef(text), PARTITION_SEED),
+                    partitionCount)
+                == partition);
+  }
+
+  private Set<Object> parseValues(MappedField field, JsonNode values) {
+    return values.isArray()
+        ? values
+            .valueStream()
+            .map(value -> source.parseKey(field, Options.toText("include", value)))
+            .collect(Collectors.toSet())
+        : Set.of();
+  }
+
+  private static @Nullable CharacterRunAutomaton compilePattern(String option, JsonNode value) {
+    SearchLimits.checkLimit("[" + option + "] length", value.size(), SearchLimits.MAX_TERM_COUNT);
+    return value.isContainer() || value.isMissingNode()
+        ? null
+        : new CharacterRunAutomaton(
+            RegularExpressions.compilePattern(option, value.asString(), RegExp.ALL, 0));
+  }
+
+  private record AcceptedKeys(KeySource source, LongHashSet accepted) implements KeySource {
+    @Override
+    public long getMinKey() {
+      return source.getMinKey();
+    }
+
+    @Override
+    public long getMaxKey() {
+      return source.getMaxKey();
+    }
+
+    @Override
+    public Reader openSegment(LeafReaderContext leaf, SearchBudget budget) throws IOException {
+      Reader reader = source.openSegment(leaf, budget);
+      var all = new BatchKeys();
+      return (batch, keys) -> {
+        reader.readKeys(batch, all);
+        long[] allKeys = all.getKeys();
+        int[] rows = all.getRows();
+        keys.clear();
+        for (int i = 0; i < all.getCount(); i++) {
+          if (accepted.contains(allKeys[i])) {
+            keys.addKey(rows == null ? i : rows[i], allKeys[i], budget);
+          }
+        }
+      };
+    }
+
+    @Override
+    public boolean tryCountSegment(LeafReaderContext leaf, CountVisitor visitor) {
+      return source.tryCountSegment(
+          leaf,
+          (key, documentCount) -> {
+            if (accepted.contains(key)) {
+              visitor.visitCount(key, documentCount);
+            }
+          });
+    }
+
+    @Override
+    public void prepareKeys(long[] keys) {
+      source.prepareKeys(keys);
+    }
+
+    @Override
+    public void writeKey(long key, ByteWriter output) {
+      source.writeKey(key, output);
+    }
+
+    @Override
+    public int compareKeys(long left, long right) {
+      return source.compareKeys(left, right);
+    }
+  }
+}

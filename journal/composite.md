@@ -1,0 +1,18 @@
+# Composite keys, pipelines and their scripts
+
+**Problem.** `composite` must page through millions of tuples in bounded memory, on an engine whose buckets have one long as their key.
+
+**Decision.** `OrderedKeys` numbers each source's values in order (a term's ordinal, a number's offset from the minimum), and combines the sources in mixed
+radix. The key then has the tuple's order, so `after` becomes one binary search and a page is a range of longs. A first pass keeps the lowest `size`
+keys of that range, and the second gives only those a bucket. `multi_terms` uses the same keys. If the product of the ranges exceeds 2^62, as with two
+doubles, a further pass lists the keys that occur; only then does memory grow with the distinct values.
+
+Pipelines run on the coordinator, between `selectBuckets` and rendering, so shards and the wire format know nothing of them.
+
+**Rejected.**
+
+- A heap of tuples that evicts buckets in one pass, as in OpenSearch: every sub-aggregation would have to reset a bucket, and slices could not share keys.
+- Lucene's expressions for scripts: three more libraries, a generated class per script, and other results than Painless (`1 / 2`, conditions as numbers).
+  `BucketScript` interprets the arithmetic subset and refuses the rest.
+
+**Cost.** Every page scans the first source's column twice.
