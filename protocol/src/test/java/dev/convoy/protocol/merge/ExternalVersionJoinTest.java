@@ -71,6 +71,19 @@ class ExternalVersionJoinTest {
     assertThat(findConflict(versioned, joined)).isNotNull();
   }
 
+  @Test
+  void displacedVersionIsOfferedWhateverTheMarks() {
+    Origin delete = createOrigin(2, 0);
+    var tombstone =
+        new DocumentRecord("id", DocumentOrigins.NONE.applyDelete(delete), 1, ByteString.EMPTY);
+    HighWaterMarks marks = HighWaterMarks.EMPTY.raise(delete.branch(), 1);
+
+    DocumentRecord joined = joinBothWays(createPut(1, new ExternalVersion(7, false)), tombstone);
+
+    assertThat(TailExport.isCovered(tombstone.origins(), marks)).isTrue();
+    assertThat(TailExport.isCovered(joined.origins(), marks)).isFalse();
+  }
+
   private static DocumentRecord joinBothWays(DocumentRecord first, DocumentRecord second) {
     DocumentRecord joined = RecordJoin.joinRecords(first, second);
     assertThat(RecordJoin.joinRecords(second, first)).isEqualTo(joined);
