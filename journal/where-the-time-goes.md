@@ -22,7 +22,7 @@ The history had 168 generations of 400 streams, 67,200 shards, but only 200 even
 took writes, up to 7,000 copies on each; a real week spreads over all nodes.
 
 **The limit** of a request is calculated from the measured round trips between idle machines, resampled. A bulk needs one to the client, 1 ms of parsing, and the slowest of 12 primaries, each of
-which needs one to the coordinator, the faster of two to its backups, and 0.5 ms of fsync. A search needs two and 0.1 ms. The limit of CPU time is the sum of each stage's floor: 30 us per event.
+which needs one to the coordinator, the faster of two to its backups, and 0.5 ms of fsync. A search needs two and 0.1 ms. Staleness needs the way to the farther follower and its polling interval. The limit of CPU time is the sum of each stage's floor: 30 us per event.
 
 ## First run: a5f08c15
 
@@ -61,7 +61,7 @@ Where the machines' time went in the calm 45 s, in percent of their cores. *Queu
 | **The slowest of 12 such round trips** | **33** | **837** |
 
 The slowest primary lost 20% of its time to its host, and committed in 140 ms at p99, where the median one took 12. CPU per event went to searches (the pools `transport`, `http` and `search`
-of the followers, 126 us), the write path at home (54), replication and indexing on the followers (29), the control plane and timers of mostly idle nodes (27), compilation (17), and the stores (9).
+of the followers, 126 us), the write path at home (59), replication and indexing on the followers (30), the control plane and timers of mostly idle nodes (27), compilation (17), and the stores (9).
 
 So the fleet mostly **waited**, for a few machines that were **busy**. Three events made the whole run far worse than its calm part:
 

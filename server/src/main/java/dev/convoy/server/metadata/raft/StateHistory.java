@@ -23,7 +23,7 @@ public final class StateHistory {
   /** The objects of an entity, and the tree nodes that a change of it copies. */
   private static final int ENTITY_OVERHEAD_BYTES = 1_024;
 
-  /** Merging and encoding this many entities takes about 30 ms. */
+  /** Bounds the encoding work that one lagging reader can cause by itself. */
   private static final int MAX_INTERVAL_ENTITY_COUNT = 2_000;
 
   private final long maxRetainedBytes;
