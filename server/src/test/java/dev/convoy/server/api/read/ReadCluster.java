@@ -110,6 +110,7 @@ public final class ReadCluster implements AutoCloseable {
         case "getStalenessNanos" ->
             freshAtNanos == null ? stalenessNanos : System.nanoTime() - freshAtNanos;
         case "isSettling" -> isSettling;
+        case "tryPrepareSearch" -> true;
         case "watchIdleState" -> {
           watcher = (AtomicLong) arguments[0];
           yield idleGroup;
