@@ -57,6 +57,7 @@ The [manual](../README.md#manual) describes today's.
 | [placement-groups](placement-groups.md) | Bounding the primaries that a bulk contacts |
 | [slow-nodes](slow-nodes.md) | Moving roles away from slow nodes |
 | [silent-nodes](silent-nodes.md) | Silent primaries and failed links |
+| [search-scaling](search-scaling.md) | Search replicas for the shards of busy nodes |
 | [bursts](bursts.md) | Relieving an overloaded placement group within seconds |
 | [placement](placement.md) | Placing shards without scanning them |
 | [running-time](running-time.md) | Ages that no wall clock can change |

@@ -300,6 +300,9 @@ final class ControllerProcess {
                       Epochs.format(delta.getCluster().getEpoch()),
                       delta.getCluster().getLeader()));
     }
+    if (delta.getShardsList().stream().anyMatch(shard -> shard.getAutomaticReplicasCount() > 0)) {
+      world.countEvent("commits with automatic replicas");
+    }
     region.raft.commitEntry();
     region.metadata.append(delta);
     if (!world.hasJoined(region)) {

@@ -11,6 +11,7 @@ final class SimulatedLoad {
     STEAL,
     SLOW_COMMITS,
     BACKLOG,
+    SEARCHES,
     SLOW_PROCESSOR
   }
 
@@ -31,6 +32,7 @@ final class SimulatedLoad {
         NodeLoad.newBuilder()
             .setIntervalMillis(intervalMillis)
             .setCoreCount(2)
+            .setCpuMillis(symptom == Symptom.SEARCHES ? 2 * intervalMillis : 0)
             .setProcessorSpeed(symptom == Symptom.SLOW_PROCESSOR ? 400 : 1_000)
             .setStalledMillis((loop.getTotalPausedNanos() - previousPausedNanos) / MILLISECOND)
             .setRunnableMillis(intervalMillis)

@@ -60,12 +60,17 @@ final class SimulatedSurveyor {
   private void answerSurvey(NodeProcess node) {
     ImpairmentSurvey survey = ImpairmentSurvey.newBuilder().setLoad(node.load.takeLoad()).build();
     List<ShardSample> nodeSamples = FailoverHost.sampleEnds(node).getSamplesList();
+    Map<Long, Long> searchCounts = new HashMap<>();
+    if (node.load.symptom == SimulatedLoad.Symptom.SEARCHES) {
+      node.copies.keySet().forEach(shardId -> searchCounts.put(shardId.indexUuid(), 500L));
+    }
     node.world.network.send(
         node.machine.host,
         process.loop,
         () -> {
           answers.put(node.machine.host.name, survey);
           samples.addAll(nodeSamples);
+          process.controller.recordSearches(node.machine.host.name, searchCounts);
         });
   }
 }

@@ -23,6 +23,9 @@ public enum Capability {
   /** The impairments THROTTLED, CPU_STEAL and SLOW_COMMITS. */
   SLOW_NODES(FeatureLevel.CAPABILITIES),
 
+  /** Placements have {@code automatic_replicas}. */
+  AUTOMATIC_REPLICAS(FeatureLevel.CAPABILITIES),
+
   /** The action RELAY, which carries writes around a failed link. */
   WRITE_RELAYS(FeatureLevel.CAPABILITIES),
 

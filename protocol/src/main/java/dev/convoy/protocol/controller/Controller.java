@@ -27,6 +27,7 @@ import dev.convoy.protocol.controller.merge.TailSources;
 import dev.convoy.protocol.controller.placement.Nodes;
 import dev.convoy.protocol.controller.placement.Rebalancer;
 import dev.convoy.protocol.controller.placement.Reports;
+import dev.convoy.protocol.controller.placement.SearchScaler;
 import dev.convoy.protocol.controller.placement.ShardExpiry;
 import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.placement.ShardRepairs;
@@ -60,6 +61,7 @@ public final class Controller {
   private final Generations generations = new Generations();
   private final Freezer freezer = new Freezer();
   private final Rebalancer rebalancer = new Rebalancer();
+  private final SearchScaler searchScaler = new SearchScaler();
   private final Lifecycle lifecycle = new Lifecycle();
   private final RunningClock clock = new RunningClock();
   private final DeletedIndices deletedIndices = new DeletedIndices();
@@ -145,8 +147,9 @@ public final class Controller {
     update(nowMillis, _ -> transaction.getSamples().record(transaction, samples));
   }
 
-  /** Takes the searches that one node has run since its last report, for load balancing. */
-  public void recordSearches(Map<Long, Long> countsByIndexUuid) {
+  /** Takes the searches that {@code node} has run since its last report, for load balancing. */
+  public void recordSearches(String node, Map<Long, Long> countsByIndexUuid) {
+    searchScaler.recordSearches(node, countsByIndexUuid);
     transaction.getSamples().recordSearches(countsByIndexUuid);
   }
 
@@ -174,6 +177,7 @@ public final class Controller {
     update(nowMillis, generations::shrinkWindowsIfDue);
     update(nowMillis, freezer::closeIndicesIfDue);
     update(nowMillis, rebalancer::rebalanceIfDue);
+    update(nowMillis, searchScaler::scaleIfDue);
     lifecycle.runIfDue(transaction, nowMillis);
     update(nowMillis, retention::deleteExpiredIndices);
     update(nowMillis, RepositoryOperations::advanceOperations);

@@ -3,6 +3,7 @@ package dev.convoy.server.admin;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.settings.VoterCounts;
 import dev.convoy.server.admin.CopyReport.Role;
@@ -41,6 +42,7 @@ public record Health(
     for (IndexInfo index : indices) {
       Map<Integer, List<CopyReport>> reportsByShard =
           reportsByIndex.getOrDefault(index.getName(), List.of()).stream()
+              .filter(copy -> !isAutomaticReplica(state, copy))
               .collect(Collectors.groupingBy(copy -> copy.shardId().shard()));
       int expectedCopies =
           VoterCounts.getExpectedCount(state, index) + IndexSettings.getSearchReplicaCount(index);
@@ -52,6 +54,16 @@ public record Health(
       result.put(index.getName(), health);
     }
     return result;
+  }
+
+  /** Such a copy is optional, and must not stand in for a missing voter. */
+  private static boolean isAutomaticReplica(ClusterState state, CopyReport copy) {
+    return copy.role() == Role.SEARCH
+        && state
+            .shards()
+            .getOrDefault(copy.shardId(), ShardPlacement.getDefaultInstance())
+            .getAutomaticReplicasList()
+            .contains(copy.node());
   }
 
   static Health assessShard(List<CopyReport> copies, int expectedCopies) {

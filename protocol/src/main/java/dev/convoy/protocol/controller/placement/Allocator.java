@@ -90,7 +90,12 @@ public final class Allocator {
       if (predecessor != null) {
         predecessor.getSearchReplicasList().stream()
             .filter(topology::isAvailable)
+            .filter(
+                node ->
+                    !(RunningTime.isRolledOver(index)
+                        && predecessor.getAutomaticReplicasList().contains(node)))
             .forEach(shard::addSearchReplicas);
+        shard.addAllAutomaticReplicas(predecessor.getAutomaticReplicasList());
       }
       placeSearchReplicas(transaction, index, shard);
       transaction.putShard(shard);
@@ -165,11 +170,14 @@ public final class Allocator {
     return equals.get(Math.floorMod(hash + shard.getKey().getShard(), equals.size()));
   }
 
-  /** Adds and removes search replicas to match the setting. A node holds one copy of a shard. */
+  /**
+   * Adds and removes search replicas to match the setting, which does not count automatic ones. A
+   * node holds one copy of a shard.
+   */
   static void placeSearchReplicas(
       Transaction transaction, IndexInfo index, ShardPlacement.Builder shard) {
     int desiredCount = IndexSettings.getSearchReplicaCount(index);
-    if (desiredCount == 0) {
+    if (desiredCount == 0 && shard.getAutomaticReplicasCount() == 0) {
       shard.clearSearchReplicas();
       return;
     }
@@ -177,6 +185,12 @@ public final class Allocator {
     Set<String> excluded = new HashSet<>(shard.getVotersList());
     excluded.addAll(shard.getOutgoingVotersList());
     excluded.addAll(shard.getLearnersList());
+    List<String> automatic =
+        shard.getAutomaticReplicasList().stream()
+            .filter(shard.getSearchReplicasList()::contains)
+            .filter(node -> !topology.isLeaving(node) && !excluded.contains(node))
+            .toList();
+    excluded.addAll(automatic);
     List<String> replicas =
         shard.getSearchReplicasList().stream()
             .filter(node -> !topology.isLeaving(node) && !excluded.contains(node))
@@ -198,7 +212,12 @@ public final class Allocator {
       }
       replicas.add(next.get());
     }
-    shard.clearSearchReplicas().addAllSearchReplicas(replicas);
+    shard
+        .clearSearchReplicas()
+        .addAllSearchReplicas(replicas)
+        .addAllSearchReplicas(automatic)
+        .clearAutomaticReplicas()
+        .addAllAutomaticReplicas(automatic);
   }
 
   private static void addMissingVoters(

@@ -123,7 +123,8 @@ public final class ShardReconciler {
         && topology.keepsPrimary(shard.getPrimary(), index)
         && shard.getPreferredPrimary().isEmpty()
         && findMisplacedVoter(topology, shard.getVotersList(), shard.getVotersCount()).isEmpty()
-        && shard.getSearchReplicasCount() == IndexSettings.getSearchReplicaCount(index)
+        && shard.getSearchReplicasCount() - shard.getAutomaticReplicasCount()
+            == IndexSettings.getSearchReplicaCount(index)
         && shard.getSearchReplicasList().stream().noneMatch(topology::isLeaving);
   }
 

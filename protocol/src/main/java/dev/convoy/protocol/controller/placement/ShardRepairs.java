@@ -101,6 +101,7 @@ public final class ShardRepairs {
         .clearLearners()
         .clearSearchReplicas()
         .addAllSearchReplicas(searchReplicas)
+        .clearAutomaticReplicas()
         .clearLeavingVoter()
         .clearPreferredPrimary()
         .setPrimary(Allocator.selectPrimary(transaction, remaining));

@@ -162,7 +162,9 @@ class PlacementGroupsTest {
       fleet
           .follower
           .getController()
-          .recordSearches(Map.of(searched.getKey().getIndexUuid(), 15_000 * HOUR.toSeconds()));
+          .recordSearches(
+              searched.getPrimary(),
+              Map.of(searched.getKey().getIndexUuid(), 15_000 * HOUR.toSeconds()));
       fleet.runFor(HOUR);
     }
 

@@ -64,7 +64,7 @@ final class ShardSurveyor {
               if (survey.isPresent()) {
                 synchronizedNodes.add(node.getName());
                 writeTargets.setLogStalled(node.getName(), survey.get().getLogStalled());
-                controller.recordSearches(survey.get().getSearchCountsMap());
+                controller.recordSearches(node.getName(), survey.get().getSearchCountsMap());
                 controller.recordSamples(survey.get().getSamplesList(), System.currentTimeMillis());
               }
             });
