@@ -14,6 +14,7 @@ read timeout of 5 s, and three probe rounds of 3 s. The goal was 1.5 s for both.
 | **1 s while the cluster is calm, otherwise 2 s** | Chosen |
 
 Calm means that no gap of the last 10 s has exceeded 350 ms: neither in the controller's own ticks, nor in the heartbeats of the silent node, nor in those of most others.
+A node whose writes queue counts as late too. That rule, and that a controller never finds itself silent, follow from one overload run on four cores, in which the Raft leader's own heartbeats were late and it replaced its primaries.
 The leader polls an overdue node every 10 ms, since its tick of 200 ms was most of the rest of the delay.
 
 ## Links

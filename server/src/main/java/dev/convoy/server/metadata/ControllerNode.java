@@ -91,7 +91,7 @@ final class ControllerNode implements Closeable {
             history,
             executors,
             () -> timer.execute(this::startSessionWhenReady));
-    detector = new FailureDetector(System.nanoTime());
+    detector = new FailureDetector(config.nodeName(), System.nanoTime());
     transport.registerRequestHandler(Action.RAFT, this::handleRaftRequest);
     var prober =
         new NodeProber(

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller.placement;
 
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.NodeLoad;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -24,12 +25,14 @@ public final class FailureDetector {
   /** How long a late heartbeat or tick counts. */
   private static final long LATENESS_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private final String ownName;
   private final Map<String, Contact> contacts = new HashMap<>();
   private long graceUntilNanos;
   private long lastTickNanos;
   private long ownLateUntilNanos;
 
-  public FailureDetector(long nowNanos) {
+  public FailureDetector(String ownName, long nowNanos) {
+    this.ownName = ownName;
     graceUntilNanos = nowNanos + STARTUP_GRACE_NANOS;
     lastTickNanos = nowNanos;
     ownLateUntilNanos = graceUntilNanos;
@@ -57,6 +60,22 @@ public final class FailureDetector {
       long lateUntilNanos =
           previous == null || isLate ? nowNanos + LATENESS_MEMORY_NANOS : previous.lateUntilNanos();
       contacts.put(node, new Contact(sessionId, nowNanos, lateUntilNanos, false));
+    }
+  }
+
+  /**
+   * A node whose writes queue counts as late, because its first long pause may come unannounced.
+   */
+  public synchronized void recordLoad(String node, NodeLoad load, long nowNanos) {
+    if (NodeLoads.showsBacklog(load)) {
+      contacts.computeIfPresent(
+          node,
+          (_, contact) ->
+              new Contact(
+                  contact.sessionId(),
+                  contact.heardAtNanos(),
+                  nowNanos + LATENESS_MEMORY_NANOS,
+                  contact.refused()));
     }
   }
 
@@ -108,6 +127,10 @@ public final class FailureDetector {
   }
 
   private boolean isSilent(NodeInfo node, Contact contact, long nowNanos) {
+    // This process is running, however long the thread that sends its heartbeats waits for a core.
+    if (node.getName().equals(ownName) && contact.sessionId() == node.getSessionId()) {
+      return false;
+    }
     long silenceNanos = nowNanos - contact.heardAtNanos();
     return silenceNanos >= SILENCE_TIMEOUT_NANOS
         || (silenceNanos >= SHORT_TIMEOUT_NANOS

@@ -185,7 +185,7 @@ public final class NodeLoads {
     return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 
-  private static boolean showsBacklog(NodeLoad load) {
+  static boolean showsBacklog(NodeLoad load) {
     WriteStatistics writes = load.getWrites();
     return hasWrites(load)
         && writes.getLatencyMicros() >= BACKLOG_LATENCY_MICROS

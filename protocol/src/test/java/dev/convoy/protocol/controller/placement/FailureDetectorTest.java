@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.NodeLoad;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,7 +13,7 @@ class FailureDetectorTest {
   private static final NodeInfo NODE =
       NodeInfo.newBuilder().setName("a").setSessionId(2).setAlive(true).build();
 
-  private final FailureDetector detector = new FailureDetector(0);
+  private final FailureDetector detector = new FailureDetector("c", 0);
   private long nowNanos;
 
   @BeforeEach
@@ -48,7 +49,7 @@ class FailureDetectorTest {
 
   @Test
   void recentHeartbeatExcludesTheStartupGraceAndOtherSessions() {
-    assertThat(new FailureDetector(0).hasRecentHeartbeat(NODE, 0)).isFalse();
+    assertThat(new FailureDetector("c", 0).hasRecentHeartbeat(NODE, 0)).isFalse();
     assertThat(detector.hasRecentHeartbeat(NODE, nowNanos)).isTrue();
     assertThat(detector.hasRecentHeartbeat(NODE.toBuilder().setSessionId(1).build(), nowNanos))
         .isFalse();
@@ -94,6 +95,27 @@ class FailureDetectorTest {
     nowNanos += TimeUnit.MILLISECONDS.toNanos(300);
     runWithHeartbeats(100, 100, "a", "b", "c");
     assertTimeoutIsTwoSeconds(100);
+  }
+
+  @Test
+  void nodeWithABacklogHasTwoSeconds() {
+    runWithHeartbeats(11_000, 100, "a", "b", "c");
+    NodeLoad.Builder load = NodeLoad.newBuilder();
+    load.getWritesBuilder()
+        .setAnsweredCount(9)
+        .setLatencyMicros(900_000)
+        .setQueueDelayMicros(800_000);
+    detector.recordLoad("a", load.build(), nowNanos);
+    assertTimeoutIsTwoSeconds(100);
+  }
+
+  @Test
+  void controllerNeverFindsItsOwnSessionSilent() {
+    NodeInfo self = NODE.toBuilder().setName("c").build();
+    assertThat(detector.isAlive(self, nowNanos)).isFalse();
+    runWithHeartbeats(100, 100, "c");
+    runFor(5_000);
+    assertThat(detector.isAlive(self, nowNanos)).isTrue();
   }
 
   private void assertTimeoutIsTwoSeconds(int otherIntervalMillis) {

@@ -7,6 +7,7 @@ import dev.convoy.model.proto.ImpairmentSurvey;
 import dev.convoy.model.proto.ImpairmentSurveyRequest;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.controller.placement.FailureDetector;
 import dev.convoy.protocol.controller.placement.ImpairmentDetector;
 import dev.convoy.server.metadata.client.ImpairmentSampler;
 import dev.convoy.server.metadata.client.MetadataCodec;
@@ -33,11 +34,14 @@ final class ImpairmentSurveyor {
   private final Transport transport;
   private final RaftMember raft;
   private final CommitLoop loop;
+  private final FailureDetector failures;
   private final ImpairmentDetector detector = new ImpairmentDetector();
   private long roundStartNanos = System.nanoTime();
   private boolean isRoundRunning;
 
-  ImpairmentSurveyor(Transport transport, RaftMember raft, CommitLoop loop) {
+  ImpairmentSurveyor(
+      Transport transport, RaftMember raft, CommitLoop loop, FailureDetector failures) {
+    this.failures = failures;
     this.transport = transport;
     this.raft = raft;
     this.loop = loop;
@@ -77,6 +81,8 @@ final class ImpairmentSurveyor {
       ImpairmentSurveyRequest request,
       Map<String, ImpairmentSurvey> surveys) {
     isRoundRunning = false;
+    surveys.forEach(
+        (node, survey) -> failures.recordLoad(node, survey.getLoad(), System.nanoTime()));
     Map<String, NodeInfo> previousNodes = controller.getState().nodes();
     controller.update(
         System.currentTimeMillis(),

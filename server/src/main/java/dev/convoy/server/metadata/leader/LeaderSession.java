@@ -50,7 +50,8 @@ public final class LeaderSession implements Closeable {
     catalogLeases = new CatalogLeases(context.history().getState().version(), System.nanoTime());
     loop = new CommitLoop(context);
     surveyor = new ShardSurveyor(context.transport(), loop);
-    impairments = new ImpairmentSurveyor(context.transport(), context.raft(), loop);
+    impairments =
+        new ImpairmentSurveyor(context.transport(), context.raft(), loop, context.detector());
     var remotes = new RemoteClusters(context);
     catalogFetcher = new CatalogFetcher(loop, remotes, context.suspensions(), context.executors());
     failover = new FailoverDriver(loop, context, remotes, surveyor);
