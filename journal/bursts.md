@@ -18,6 +18,7 @@ One primary had no idle CPU, the p99 acknowledgement stayed at 0.15-0.9 s, and n
 - **Each shard has its own rate interval.** Samples arrive once a second, and late from a loaded node, so a common window of 3 s would be wrong by a third.
 - **Relief needs idle nodes.** Where all nodes have the same rate, a rollover only adds work.
 - **Speed is the CPU time of a native computation,** compressing 32 KiB, relative to the median node. A Java loop would measure the JIT compiler, and CPU time per event exists only for nodes that have a role.
+- **The preference for the coordinator's zone has a limit.** With five sets in three zones, the lone primary of one zone took a third of the events, 1.67 times its part. Its coordinators now send the excess to other zones.
 - **A long tail counts as a backlog.** In a later run on 200 machines, the primaries whose process used up to 36% of the machine had a commit p99 of 12-20 ms, also at half the rate. Those at 44%, 46% and 50%, plus 20% for the network,
   had 25, 140 and 92 ms, although their typical write took under 10 ms. So 3% of answers over 25 ms, at 65% utilization for 10 s, splits a group too. Splitting all groups would double the shards and gain the others nothing.
 

@@ -303,6 +303,10 @@ final class ControllerProcess {
     if (delta.getShardsList().stream().anyMatch(shard -> shard.getAutomaticReplicasCount() > 0)) {
       world.countEvent("commits with automatic replicas");
     }
+    if (delta.getIndicesList().stream()
+        .anyMatch(index -> !index.getStream().isEmpty() && index.getShardCount() > 1)) {
+      world.countEvent("commits with several replica sets");
+    }
     region.raft.commitEntry();
     region.metadata.append(delta);
     if (!world.hasJoined(region)) {

@@ -259,7 +259,9 @@ final class FaultInjector {
     }
     if (random.nextBoolean()) {
       process.load.symptom = scheduler.sampleElement(List.of(SimulatedLoad.Symptom.values()));
-      scheduleRepair(durationNanos, () -> process.load.symptom = SimulatedLoad.Symptom.NONE);
+      // The controller acts only on a symptom of several rounds.
+      scheduleRepair(
+          3 * SECOND + durationNanos, () -> process.load.symptom = SimulatedLoad.Symptom.NONE);
       return;
     }
     long periodNanos = scheduler.sampleNanos(50 * MILLISECOND, 800 * MILLISECOND);

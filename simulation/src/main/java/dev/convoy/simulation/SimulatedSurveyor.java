@@ -2,8 +2,12 @@ package dev.convoy.simulation;
 
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ImpairmentSurvey;
 import dev.convoy.model.proto.ImpairmentSurveyRequest;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.protocol.controller.placement.ImpairmentDetector;
@@ -57,12 +61,19 @@ final class SimulatedSurveyor {
     }
   }
 
+  private static boolean isWritable(ClusterState state, ShardId shardId) {
+    IndexInfo index = state.findIndex(shardId.indexUuid());
+    return index != null && !RunningTime.isRolledOver(index);
+  }
+
   private void answerSurvey(NodeProcess node) {
     ImpairmentSurvey survey = ImpairmentSurvey.newBuilder().setLoad(node.load.takeLoad()).build();
     List<ShardSample> nodeSamples = FailoverHost.sampleEnds(node).getSamplesList();
     Map<Long, Long> searchCounts = new HashMap<>();
     if (node.load.symptom == SimulatedLoad.Symptom.SEARCHES) {
-      node.copies.keySet().forEach(shardId -> searchCounts.put(shardId.indexUuid(), 500L));
+      node.copies.keySet().stream()
+          .filter(shardId -> isWritable(node.getState(), shardId))
+          .forEach(shardId -> searchCounts.put(shardId.indexUuid(), 500L));
     }
     node.world.network.send(
         node.machine.host,

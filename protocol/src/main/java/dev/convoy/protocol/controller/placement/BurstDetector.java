@@ -26,7 +26,7 @@ final class BurstDetector {
   private static final double BACKLOG_TARGET_FRACTION = 0.6;
 
   /** Below this part of the target rate, a group is not the cause of its primary's backlog. */
-  private static final double MIN_BACKLOG_RATE_FRACTION = 0.1;
+  private static final double MIN_BACKLOG_RATE_FRACTION = 0.2;
 
   /** Clients repeat refused items, so the offered rate can overstate the demand. */
   private static final double MAX_OFFERED_RATIO = 4;

@@ -105,7 +105,7 @@ class BurstDetectorTest {
   @Test
   void backlogThatNoSplitCuresCausesFewRollovers() {
     createSettledFleet(200);
-    getMaxRate = _ -> 4_000;
+    getMaxRate = _ -> 7_000;
 
     runSeconds(300);
 
