@@ -50,7 +50,7 @@ public final class Impairments {
         state.nodes().values().stream()
             .filter(node -> node.getAlive() && node.getImpairment() != Impairment.NONE)
             .count();
-    return impairment == Impairment.CPU_STEAL || impairment == Impairment.SLOW_COMMITS
+    return (impairment == Impairment.CPU_STEAL || impairment == Impairment.SLOW_COMMITS)
         ? 3 * (impairedCount + 1) <= countLiveDataNodes(state)
         : 2 * impairedCount <= countLiveDataNodes(state);
   }
