@@ -79,8 +79,8 @@ The first row's rate predicts fewer than one failure in 5,000 seeds, so one clea
 [restore-1](bugs/restore-1-restored-leader-without-evidence-loses-write.md) shows the same: it made the checker's model of a deleted event obsolete, which 10,000 random
 seeds missed and `ScriptedFailoverTest` found at once.
 
-These are of `--local`, since its operator deletes the unfollowed indices that block a promotion. No run of 5,000 seeds has passed yet.
-[Earlier sweeps](limits-of-index-identity.md#sweeps-of---local) correspond to `--reunions`, of which only the seeds 1 to 150 have been run since.
+These are of `--local`, since its operator deletes the unfollowed indices that block a promotion.
+[Earlier sweeps](limits-of-index-identity.md#sweeps-of---local) correspond to `--reunions`.
 
 | Code | Seeds | Failed |
 |---|---|---|
@@ -90,3 +90,18 @@ These are of `--local`, since its operator deletes the unfollowed indices that b
 | With the fix of probe-2 | 1,550 above 97,000,000 | 2 stalls: liveness-2 |
 
 The second row's code also passed 400 multiples of 5 from 96,500,000 in the default mode.
+
+### All modes
+
+Each cell is a number of fresh seeds, the first of them, and the failures. A million is written M.
+
+| Code | Default | `--local` | `--reunions` | `--undelete` | `--catalogs` |
+|---|---|---|---|---|---|
+| 7c4828c5 | 5,000 from 114M: 0 | 5,000 from 110M: group-1, identity-13 | 1,500 from 111M: identity-11 to identity-13, and checker-1, which hid identity-14 | 1,500 from 113M: 0 | 1,500 from 112M, and 1,500 with `--local` from 112.1M: 0 |
+| e0c00ece; `--reunions` and `--undelete` with most of 0abaec25 | 5,000 from 116M: 0 | 1,000 from 115M, before its rebase: 0 | 1,500 from 118M: checker-2 | 1,500 from 117M: 0 | |
+| ac521880 with the changes of 0abaec25 | | 5,000 from 120M: 0 | 1,500 from 121M: checker-2 | 1,500 from 122M: 0 | |
+| 8bd89784 | 5,000 from 124M: 0 | 5,000 from 125M: identity-15 | 1,500 from 126M: checker-2 | | 1,500 from 123M, and 1,500 with `--local` from 123.1M: 0 |
+| 33a11d00 with the changes of fd58ed15 and 0f311768 | | 5,000 from 128M: 0 | | | |
+| 0f311768 before its last rebase, with frozen indices | 1,500 from 131M: 0 | 1,500 from 130M: 0 | 1,500 from 129M: 0 | Under 600 from 132M: [checker-3](bugs/checker-3-released-copies-of-voided-deletion.md) | 1,500 from 133M: 0 |
+
+`--local` failed 3 of these 22,500 seeds, each by a fault of the product, and `--reunions` 7 of 7,500. One clean sweep of either size is therefore weak evidence.
