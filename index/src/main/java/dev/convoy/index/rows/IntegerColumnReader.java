@@ -187,14 +187,16 @@ public final class IntegerColumnReader {
     public void copyTo(long[] target, int valueCount) {
       int runCount = valueCount == 0 ? 0 : countSetBits(starts, valueCount - 1);
       firstValues.copyTo(target, runCount);
-      long[] offsets = new long[valueCount - runCount];
-      differences.copyTo(offsets, offsets.length);
-      // In descending order, a first value is overwritten only after its last use.
+      // The spare element is read for a first value, and masked.
+      long[] offsets = new long[valueCount - runCount + 1];
+      differences.copyTo(offsets, offsets.length - 1);
+      // In descending order, a first value is overwritten only after its last use. No branch
+      // depends on the bitmap.
       for (int index = valueCount - 1; index >= 0; index--) {
+        int isStart = (int) (starts[index >> 6] >>> index) & 1;
         target[index] =
-            isBitSet(starts, index)
-                ? target[--runCount]
-                : target[runCount - 1] + offsets[index - runCount];
+            target[runCount - 1] + (offsets[index - runCount + isStart] & (isStart - 1L));
+        runCount -= isStart;
       }
     }
   }

@@ -13,16 +13,21 @@ final class RankSlices {
   private final ValueOrder order;
   private final Ranks ranks;
   private final boolean isDescending;
+  private final long maxSize;
   private long sliceSize;
 
   /** The number of ranks that were skipped or taken. */
   private int offset;
 
-  RankSlices(ValueOrder order, Ranks ranks, boolean isDescending, long firstSliceSize) {
+  /** The numbers of ranks in the first slice, and in the largest that is worth reading. */
+  record Limits(long firstSize, long maxSize) {}
+
+  RankSlices(ValueOrder order, Ranks ranks, boolean isDescending, Limits limits) {
     this.order = order;
     this.ranks = ranks;
     this.isDescending = isDescending;
-    this.sliceSize = Math.max(MIN_SLICE_SIZE, firstSliceSize);
+    this.sliceSize = Math.max(MIN_SLICE_SIZE, limits.firstSize);
+    this.maxSize = limits.maxSize;
   }
 
   /** {@code isSkipped} must hold for a prefix of the values, and for no others. */
@@ -42,12 +47,18 @@ final class RankSlices {
     return offset < ranks.getCount();
   }
 
+  Ranks getRemainingRanks() {
+    return isDescending
+        ? new Ranks(ranks.from(), ranks.to() - offset)
+        : new Ranks(ranks.from() + offset, ranks.to());
+  }
+
   long getNextValue() {
     return getValue(offset);
   }
 
-  /** Returns null if the next slice would exceed {@code maxSize}, or is not listed. */
-  @Nullable Ranks takeSlice(long maxSize) {
+  /** Returns null if the next slice is too large, or is not listed. */
+  @Nullable Ranks takeSlice() {
     int size = (int) Math.min(sliceSize, ranks.getCount() - offset);
     int from = isDescending ? ranks.to() - offset - size : ranks.from() + offset;
     var slice = new Ranks(from, from + size);

@@ -1,18 +1,13 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
-import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
-import dev.convoy.index.engine.column.InvertedIndex;
-import dev.convoy.index.engine.column.ValueOrder;
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.aggregation.Aggregations;
 import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
-import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitBounds;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
@@ -27,11 +22,8 @@ import dev.convoy.index.search.query.TimeBoundedQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.IntFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Matches, counts, collects and aggregates the documents of one shard, segment by segment. */
@@ -43,12 +35,6 @@ final class ShardSearch {
 
   /** The oldest hits of a sorted segment are in its last blocks, so few others are opened. */
   private static final int MAX_ORDERED_BLOCK_SPARSITY = 256;
-
-  /** A smaller range is searched in one pass, with neither score bounds nor a value order. */
-  private static final int MIN_SHORTCUT_SIZE = 2_048;
-
-  /** Opening a term's postings costs about as much as ranking this many candidates. */
-  private static final int CANDIDATES_PER_TERM = 128;
 
   private final SearchRequest request;
   private final SearchPlan plan;
@@ -206,13 +192,12 @@ final class ShardSearch {
             : plan.matches().withoutScores();
     ranking = null;
     if (needsHits
-        && endDoc - startDoc >= MIN_SHORTCUT_SIZE
+        && endDoc - startDoc >= BestHitsSearch.MIN_RANGE_SIZE
+        && !(timestamps.isSorted()
+            && plan.canSkipHits()
+            && (!plan.hits().hasPreviousPage() || !needsAllMatches()))
         && !ColumnValues.isTail(leaf.reader())) {
-      var range = new SegmentRange(leaf, startDoc, endDoc, budget);
-      needsHits =
-          !tryCollectByScore(range, timestamps)
-              && !tryCollectByValue(range, timestamps)
-              && !tryCollectByTerm(range, timestamps);
+      needsHits = !tryCollectBestHits(new SegmentRange(leaf, startDoc, endDoc, budget), timestamps);
       if (!needsHits && !needsAllMatches()) {
         return;
       }
@@ -232,12 +217,32 @@ final class ShardSearch {
     }
   }
 
-  /**
-   * If hits are sorted by score, arranges that only competitive matches are scored. Returns true if
-   * it has also collected the hits, without counting the matches.
-   */
-  private boolean tryCollectByScore(SegmentRange range, SegmentTimestamps timestamps)
+  /** Returns true if it has collected the hits of {@code range}, without counting its matches. */
+  private boolean tryCollectBestHits(SegmentRange range, SegmentTimestamps timestamps)
       throws IOException {
+    var search =
+        new BestHitsSearch(
+            plan,
+            getSearcher(),
+            queue,
+            timestamps,
+            range,
+            part -> searchRange(part, timestamps, Goal.HITS));
+    ScoreBounds bounds = findScoreBounds();
+    if (bounds == null) {
+      return search.tryCollectBySortKey(checksTime(timestamps));
+    }
+    matchPlan = plan.matches().withoutScores();
+    ranking = new SegmentRanking(bounds, range.leaf().reader());
+    // Finding a phrase's matches costs more than bounding their scores, so that is done once.
+    if (matchPlan.hasPhrase()) {
+      return false;
+    }
+    search.collectByScore();
+    return true;
+  }
+
+  private @Nullable ScoreBounds findScoreBounds() throws IOException {
     if (!hasScoreBounds) {
       hasScoreBounds = true;
       boolean ranks =
@@ -246,156 +251,7 @@ final class ShardSearch {
               && !request.aggregations().needsScores();
       scoreBounds = ranks ? ScoreBounds.create(getSearcher(), query.remainder()) : null;
     }
-    if (scoreBounds == null) {
-      return false;
-    }
-    matchPlan = plan.matches().withoutScores();
-    var segmentRanking = new SegmentRanking(scoreBounds, range.leaf().reader());
-    ranking = segmentRanking;
-    if (matchPlan.hasPhrase() && needsAllMatches()) {
-      return false;
-    }
-    // Among equal scores the oldest document wins, and a sorted segment ends with those.
-    int end = range.endDoc();
-    for (int size = MIN_SHORTCUT_SIZE; end > range.startDoc(); size = Math.min(8 * size, 1 << 27)) {
-      SegmentRanking.MinScore minimum =
-          openThreshold(range.leaf(), range.startDoc(), end).findMinScore();
-      int start =
-          minimum != null && (minimum.mustExceed() || !timestamps.isSorted())
-              ? range.startDoc()
-              : Math.max(range.startDoc(), (end - size) & -MIN_SHORTCUT_SIZE);
-      searchRange(new SegmentRange(range.leaf(), start, end, budget), timestamps, Goal.HITS);
-      end = start;
-    }
-    return true;
-  }
-
-  private SegmentRanking.Threshold openThreshold(LeafReaderContext leaf, int startDoc, int endDoc) {
-    HitBounds bounds = plan.hits().openBounds(getSearcher(), leaf.reader(), null);
-    long minSeqNo = bounds.findMinSeqNo(startDoc, endDoc);
-    return () -> {
-      Hit threshold = queue.getThreshold();
-      return threshold != null && threshold.sortValues()[0] instanceof Float score
-          ? new SegmentRanking.MinScore(score, !bounds.mayEnterQueue(score, minSeqNo, queue))
-          : null;
-    };
-  }
-
-  /**
-   * Collects the hits from the best values of the first sort key on, if matches are frequent enough
-   * to end that soon. Returns false if the range may hold further hits. Counts no matches.
-   */
-  private boolean tryCollectByValue(SegmentRange range, SegmentTimestamps timestamps)
-      throws IOException {
-    HitBounds bounds =
-        timestamps.isSorted() && plan.canSkipHits() ? null : openBounds(range.leaf());
-    Column column = bounds == null ? null : bounds.findDenseColumn();
-    if (bounds == null || column == null) {
-      return false;
-    }
-    // Reading all candidates is cheaper than reading the values up to the last hit.
-    long candidateCount = plan.matches().estimateCandidateCount(getSearcher(), range);
-    long valueCount =
-        (long) request.hits().getWindowSize()
-            * range.leaf().reader().maxDoc()
-            / (candidateCount + 1);
-    ValueOrder order = candidateCount < 2 * valueCount ? null : column.findValueOrder();
-    if (order == null) {
-      return false;
-    }
-    boolean isByTime = column.name().equals(Mapping.TIMESTAMP_FIELD);
-    var slices =
-        new RankSlices(
-            order,
-            isByTime && query.isBounded()
-                ? order.findRanks(query.min(), query.max())
-                : new ValueOrder.Ranks(0, order.valueCount()),
-            request.hits().sort().getFirst().descending(),
-            2 * valueCount);
-    slices.skipWhile(value -> !bounds.mayFollowPreviousPage(value));
-    while (slices.hasNext() && bounds.mayEnterQueue(slices.getNextValue(), queue)) {
-      ValueOrder.Ranks ranks = slices.takeSlice(candidateCount / 2);
-      if (ranks == null) {
-        return false;
-      }
-      budget.checkDeadline();
-      SegmentMatches matches =
-          plan.matches()
-              .openRanks(getSearcher(), range, !isByTime && checksTime(timestamps), column, ranks);
-      if (matches == null) {
-        break;
-      }
-      collectAllHits(matches, range);
-    }
-    return true;
-  }
-
-  /** Like {@link #tryCollectByValue}, for a keyword, whose postings give the documents in order. */
-  private boolean tryCollectByTerm(SegmentRange range, SegmentTimestamps timestamps)
-      throws IOException {
-    HitBounds bounds = plan.canSkipHits() ? null : openBounds(range.leaf());
-    Column column = bounds == null ? null : bounds.findTermColumn();
-    if (bounds == null || column == null) {
-      return false;
-    }
-    InvertedIndex terms = Objects.requireNonNull(column.terms());
-    InvertedIndex.TermReader reader = terms.openTermReader();
-    int termCount = terms.getStatistics().termCount();
-    boolean isDescending = request.hits().sort().getFirst().descending();
-    IntFunction<BytesRef> termsInOrder =
-        rank -> reader.readTerm(isDescending ? termCount - 1 - rank : rank);
-    int rank = 0;
-    for (int step = Integer.highestOneBit(termCount);
-        step > 0 && plan.hits().hasPreviousPage();
-        step >>>= 1) {
-      rank +=
-          step <= termCount - rank
-                  && !bounds.mayFollowPreviousPage(termsInOrder.apply(rank + step - 1))
-              ? step
-              : 0;
-    }
-    long candidateCount = plan.matches().estimateCandidateCount(getSearcher(), range);
-    long endRank = rank + candidateCount / CANDIDATES_PER_TERM;
-    long step = 1 + (long) request.hits().getWindowSize() * termCount / (candidateCount + 1);
-    for (; rank < termCount; step *= 4) {
-      if (!bounds.mayEnterQueue(termsInOrder.apply(rank), queue)) {
-        return true;
-      }
-      int count = (int) Math.min(step, termCount - rank);
-      if (rank + count > endRank) {
-        return false;
-      }
-      budget.checkDeadline();
-      SegmentMatches matches =
-          plan.matches()
-              .openTerms(
-                  getSearcher(),
-                  range,
-                  checksTime(timestamps),
-                  column,
-                  isDescending ? termCount - rank - count : rank,
-                  count);
-      if (matches == null) {
-        return true;
-      }
-      collectAllHits(matches, range);
-      rank += count;
-    }
-    return column.documents().documentCount() == range.leaf().reader().maxDoc();
-  }
-
-  private void collectAllHits(SegmentMatches matches, SegmentRange range) throws IOException {
-    HitPlan.SegmentCollector hits =
-        plan.hits().openSegment(getSearcher(), range.leaf().reader(), matches.getScores(), budget);
-    docs = ArrayUtil.growNoCopy(docs, ColumnValues.BATCH_SIZE);
-    for (int count = 0; count >= 0; count = matches.readBatch(docs, ColumnValues.BATCH_SIZE)) {
-      if (count > 0) {
-        var _ = collectHits(hits, count, false);
-      }
-      if (matches.getCandidateCount() > ColumnValues.BATCH_SIZE) {
-        budget.checkDeadline();
-      }
-    }
+    return scoreBounds;
   }
 
   /** Returns null unless a cached count would save reading the segment's matches. */
@@ -447,12 +303,12 @@ final class ShardSearch {
         goal != Goal.MATCHES
             && (scorer == null
                 || scorer.startRange(
-                    range, openThreshold(range.leaf(), range.startDoc(), range.endDoc())));
+                    range, BestHitsSearch.openThreshold(plan, getSearcher(), queue, range)));
     if (goal == Goal.HITS && !needsHits) {
       return 0;
     }
     SegmentMatches matches =
-        scorer != null && goal == Goal.HITS
+        scorer != null && goal == Goal.HITS && !matchPlan.hasPhrase()
             ? matchPlan.openCompetitive(getSearcher(), range, checksTime(timestamps), scorer)
             : matchPlan.openSegment(getSearcher(), range, checksTime(timestamps));
     if (matches == null) {

@@ -2,9 +2,13 @@ package dev.convoy.index.engine.block;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +21,33 @@ public final class BlockCache {
   private static final int MAX_PREFETCH_COUNT = 64;
   private static final int ENTRY_OVERHEAD_BYTES = 192;
 
-  private static final Cache<Key, Entry> ENTRIES =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(DEFAULT_MAX_BYTES)
-          .<Key, Entry>weigher((_, entry) -> entry.heapBytes)
+  /** The decoder of a whole column, whose rebuilding costs as much as thousands of blocks. */
+  public static final int COLUMN_DECODER_ID = -2;
+
+  private static final int MAX_COLUMN_SHARE_DIVISOR = 2;
+  private static final Duration COLUMN_IDLE_TIMEOUT = Duration.ofMinutes(5);
+  private static final int MISSES_PER_RESIZE = 1024;
+  private static final int RECENT_SLOT_BITS = 14;
+
+  /** One in this many hits of {@link #RECENT} is reported to the eviction policy. */
+  private static final int ACCESS_SAMPLE_INTERVAL = 16;
+
+  /**
+   * A direct-mapped table of entries that the caches hold. A hit takes a tenth of the time of one
+   * of theirs.
+   */
+  private static final AtomicReferenceArray<@Nullable Entry> RECENT =
+      new AtomicReferenceArray<>(1 << RECENT_SLOT_BITS);
+
+  private static final Cache<Key, Entry> ENTRIES = createBuilder(DEFAULT_MAX_BYTES).build();
+
+  /** Columns take their room from {@link #ENTRIES}, whose policy would never admit one. */
+  private static final Cache<Key, Entry> COLUMNS =
+      createBuilder(DEFAULT_MAX_BYTES / MAX_COLUMN_SHARE_DIVISOR)
+          .expireAfterAccess(COLUMN_IDLE_TIMEOUT)
           .build();
+
+  private static volatile long totalMaxBytes = DEFAULT_MAX_BYTES;
 
   private static volatile @Nullable Prefetcher prefetcher;
 
@@ -35,13 +60,15 @@ public final class BlockCache {
    */
   record Key(long fileId, long offset, int decoderId) {}
 
-  record Entry(int blockIndex, Object value, int heapBytes) {}
+  record Entry(Key key, int blockIndex, Object value, int heapBytes) {}
 
   /**
    * Sets the heap limit, and enables prefetching. {@code prefetchExecutor} must not queue tasks.
    */
   public static void configureCache(long maxBytes, Executor prefetchExecutor) {
-    ENTRIES.policy().eviction().orElseThrow().setMaximum(maxBytes);
+    totalMaxBytes = maxBytes;
+    COLUMNS.policy().eviction().orElseThrow().setMaximum(maxBytes / MAX_COLUMN_SHARE_DIVISOR);
+    resizeEntries();
     prefetcher = new Prefetcher(prefetchExecutor, new Semaphore(MAX_PREFETCH_COUNT));
   }
 
@@ -65,8 +92,23 @@ public final class BlockCache {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   static @Nullable Entry findEntry(Key key) {
-    return ENTRIES.getIfPresent(key);
+    Entry recent = RECENT.getPlain(selectSlot(key));
+    if (recent != null
+        && recent.key.equals(key)
+        && ThreadLocalRandom.current().nextInt(ACCESS_SAMPLE_INTERVAL) != 0) {
+      return recent;
+    }
+    Entry entry = selectCache(key).getIfPresent(key);
+    if (entry != null && entry != recent) {
+      RECENT.set(selectSlot(key), entry);
+      // Its removal may have preceded that.
+      if (selectCache(key).policy().getIfPresentQuietly(key) != entry) {
+        RECENT.compareAndSet(selectSlot(key), entry, null);
+      }
+    }
+    return entry;
   }
 
   /** Holds no lock while {@code decoder} reads, so concurrent misses may decode a block twice. */
@@ -84,14 +126,48 @@ public final class BlockCache {
     }
     entry =
         new Entry(
+            key,
             blockIndex,
             decoded.value(),
             Math.toIntExact(decoded.heapBytes() + ENTRY_OVERHEAD_BYTES));
-    ENTRIES.put(key, entry);
+    selectCache(key).put(key, entry);
+    if (key.decoderId == COLUMN_DECODER_ID
+        || ThreadLocalRandom.current().nextInt(MISSES_PER_RESIZE) == 0) {
+      resizeEntries();
+    }
     return entry;
   }
 
   static void removeEntry(Key key) {
     ENTRIES.invalidate(key);
+  }
+
+  private static Caffeine<Key, Entry> createBuilder(long maxBytes) {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumWeight(maxBytes)
+        .<Key, Entry>weigher((_, entry) -> entry.heapBytes)
+        .removalListener(
+            (@Nullable Key key, @Nullable Entry entry, RemovalCause _) -> {
+              if (key != null) {
+                RECENT.compareAndSet(selectSlot(key), entry, null);
+              }
+            });
+  }
+
+  private static Cache<Key, Entry> selectCache(Key key) {
+    return key.decoderId == COLUMN_DECODER_ID ? COLUMNS : ENTRIES;
+  }
+
+  private static int selectSlot(Key key) {
+    long hash =
+        (key.fileId * 0xC2B2AE3D27D4EB4FL + key.offset * 31 + key.decoderId) * 0x9E3779B97F4A7C15L;
+    return (int) (hash >>> (Long.SIZE - RECENT_SLOT_BITS));
+  }
+
+  private static void resizeEntries() {
+    COLUMNS.cleanUp();
+    long columnBytes = COLUMNS.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    ENTRIES.policy().eviction().orElseThrow().setMaximum(Math.max(0, totalMaxBytes - columnBytes));
   }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.internal.hppc.LongArrayList;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** Adjacent blocks of one section. Their offsets stay encoded in the section's header. */
 public record BlockList(BlockFile file, int blockCount, IntegerColumn offsets) {
@@ -23,11 +24,11 @@ public record BlockList(BlockFile file, int blockCount, IntegerColumn offsets) {
   }
 
   /** Reads and verifies up to {@code maxCount} blocks from {@code first} on, in one read. */
-  public List<ByteReader> readBlocks(int first, int maxCount) {
+  List<ByteReader> readBlocks(int first, int maxCount, BytesRefBuilder buffer) {
     int count = Math.min(maxCount, blockCount - Objects.checkIndex(first, blockCount));
     long[] boundaries = new long[count + 1];
     Arrays.setAll(boundaries, index -> offsets.getValue(first + index));
-    return file.readBlocks(boundaries);
+    return file.readBlocks(boundaries, buffer);
   }
 
   long getOffset(int index) {

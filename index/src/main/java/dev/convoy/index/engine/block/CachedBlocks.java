@@ -23,7 +23,8 @@ public final class CachedBlocks<T> {
   /**
    * Creates a view whose {@code decoder} reads and decodes the block at an index.
    *
-   * @param decoderId non-negative, and different for each decoder of the same {@code blocks}
+   * @param decoderId non-negative or {@link BlockCache#COLUMN_DECODER_ID}, and different for each
+   *     decoder of the same {@code blocks}
    */
   public CachedBlocks(BlockList blocks, int decoderId, IntFunction<Decoded<T>> decoder) {
     this.blocks = blocks;

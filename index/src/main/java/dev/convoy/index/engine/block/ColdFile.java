@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class ColdFile implements Closeable {
   private static final long PAGE_BYTES = 4096;
+  private static final int ADVICE_COUNT_PER_MISS = 64;
 
   /** About 100 MB of pages. */
   private static final ColdRanges SHARED_RANGES = new ColdRanges(16_384);
@@ -43,6 +44,9 @@ public final class ColdFile implements Closeable {
 
   /** A closed descriptor's number can name another file, so it stays open until its last use. */
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  /** How many more times scans read ahead. A lost update changes only that number. */
+  private int adviceCredit;
 
   public ColdFile(Path path) throws IOException {
     this(path, SHARED_RANGES);
@@ -75,19 +79,26 @@ public final class ColdFile implements Closeable {
    */
   public byte[] readRange(long start, long end) throws IOException {
     byte[] bytes = new byte[Math.toIntExact(end - start)];
+    readRange(start, end, bytes);
+    return bytes;
+  }
+
+  /** Like {@link #readRange(long, long)}, into the first bytes of {@code bytes}. */
+  void readRange(long start, long end, byte[] bytes) throws IOException {
     if (!tryRetain()) {
       throw new ClosedChannelException();
     }
     try {
       int readAheadBytes = scans.recordRead(start, end);
-      if (readAheadBytes > 0) {
+      // Advice costs a third of a read from the page cache, so it starts with the first miss.
+      if (readAheadBytes > 0 && adviceCredit > 0) {
+        adviceCredit--;
         SystemCalls.adviseRange(
             descriptor, start, end - start + readAheadBytes, SystemCalls.ADVICE_WILL_NEED);
       }
-      if (!readFully(start, bytes) && readAheadBytes == ScanDetector.NO_SCAN) {
+      if (!readFully(start, bytes, (int) (end - start)) && readAheadBytes == ScanDetector.NO_SCAN) {
         recordMiss(start, end);
       }
-      return bytes;
     } finally {
       release();
       Reference.reachabilityFence(this);
@@ -102,15 +113,18 @@ public final class ColdFile implements Closeable {
   }
 
   /** Returns false if the page cache is known to have lacked the first pages. */
-  private boolean readFully(long start, byte[] bytes) throws IOException {
-    int firstLength = Math.min(bytes.length, SystemCalls.MAX_READ_BYTES);
+  private boolean readFully(long start, byte[] bytes, int byteCount) throws IOException {
+    int firstLength = Math.min(byteCount, SystemCalls.MAX_READ_BYTES);
     int cachedCount = SystemCalls.readCachedBytes(descriptor, start, bytes, 0, firstLength);
-    for (int offset = Math.max(0, cachedCount); offset < bytes.length; ) {
-      int length = Math.min(bytes.length - offset, SystemCalls.MAX_READ_BYTES);
+    // Some file systems cannot report a miss, and then every scan reads ahead.
+    if (cachedCount < firstLength) {
+      adviceCredit = ADVICE_COUNT_PER_MISS;
+    }
+    for (int offset = Math.max(0, cachedCount); offset < byteCount; ) {
+      int length = Math.min(byteCount - offset, SystemCalls.MAX_READ_BYTES);
       int count = SystemCalls.readBytes(descriptor, start + offset, bytes, offset, length);
       if (count == 0) {
-        throw new CorruptDataException(
-            path + " is truncated before offset " + (start + bytes.length));
+        throw new CorruptDataException(path + " is truncated before offset " + (start + byteCount));
       } else if (DAMAGE_ERRORS.contains(-count)) {
         throw new CorruptDataException(
             "%s: cannot read offset %d: errno %d".formatted(path, start + offset, -count));

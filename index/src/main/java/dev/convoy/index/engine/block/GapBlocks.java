@@ -50,7 +50,14 @@ final class GapBlocks {
     }
     int[] values = new int[count];
     values[0] = (int) value;
+    // Few blocks hold the end of a list, so the first pass leaves those out of its dependency
+    // chain.
+    long sum = value;
     for (int index = 1; index < count; index++) {
+      sum += minGap + gaps[index - 1];
+      values[index] = (int) sum;
+    }
+    for (int index = 1; sum >= modulus && index < count; index++) {
       value += minGap + gaps[index - 1];
       value -= value >= modulus ? modulus : 0;
       values[index] = (int) value;

@@ -1,5 +1,8 @@
 package dev.convoy.index.engine.column;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The indexes of a numeric column's values in ascending order of value, and of index among equal
  * values. A value's position in that order is its <i>rank</i>, so the matches of a range are a
@@ -9,10 +12,18 @@ package dev.convoy.index.engine.column;
  * @param indexes the order without the ranks of {@code unlisted}
  * @param boundaries the value of every {@link #LEAF_SIZE}th element of {@code indexes}, then of its
  *     last
+ * @param minSeqNos the smallest sequence number of each {@link #SEQ_NO_BLOCK_SIZE} ranks. Only the
+ *     timestamps of a sealed segment in another order have them, and only if each document has one.
  */
 public record ValueOrder(
-    LongArray values, int valueCount, LongArray indexes, LongArray boundaries, Unlisted unlisted) {
+    LongArray values,
+    int valueCount,
+    LongArray indexes,
+    LongArray boundaries,
+    Unlisted unlisted,
+    @Nullable LongArray minSeqNos) {
   public static final int LEAF_SIZE = 64;
+  public static final int SEQ_NO_BLOCK_SIZE = 256;
 
   private static final int BATCH_SIZE = 1024;
 
@@ -62,6 +73,22 @@ public record ValueOrder(
       consumer.acceptIndexes(batch, count);
       position += count;
     }
+  }
+
+  public ValueOrder withMinSeqNos(LongArray newMinSeqNos) {
+    return new ValueOrder(values, valueCount, indexes, boundaries, unlisted, newMinSeqNos);
+  }
+
+  /** Returns a lower bound for the sequence numbers of nonempty {@code ranks}. */
+  public long findMinSeqNo(Ranks ranks) {
+    LongArray scanner = Objects.requireNonNull(minSeqNos).openScanner();
+    long minimum = Long.MAX_VALUE;
+    for (int block = ranks.from / SEQ_NO_BLOCK_SIZE;
+        block <= (ranks.to - 1) / SEQ_NO_BLOCK_SIZE;
+        block++) {
+      minimum = Math.min(minimum, scanner.get(block));
+    }
+    return minimum;
   }
 
   public long getValue(int rank) {

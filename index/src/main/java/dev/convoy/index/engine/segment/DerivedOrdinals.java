@@ -1,5 +1,6 @@
 package dev.convoy.index.engine.segment;
 
+import dev.convoy.index.document.BitUnpacker;
 import dev.convoy.index.engine.block.CachedBlocks;
 import dev.convoy.index.engine.block.Decoded;
 import dev.convoy.index.engine.column.DocumentIndex;
@@ -7,8 +8,10 @@ import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RankBitmap;
 import dev.convoy.model.CorruptDataException;
 import java.util.function.IntFunction;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.packed.PackedInts;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ordinals of a single-valued keyword field that has no column in a sealed segment. A few are
@@ -21,7 +24,7 @@ final class DerivedOrdinals implements LongArray {
   private final SealedTerms terms;
   private final DocumentIndex documents;
   private final IntFunction<BytesRef> rows;
-  private final CachedBlocks<PackedInts.Mutable> column;
+  private final CachedBlocks<Ordinals> column;
 
   /** The lookups since the column was last built. A lost update only delays the next build. */
   private int lookupCount;
@@ -45,11 +48,65 @@ final class DerivedOrdinals implements LongArray {
   }
 
   @Override
+  public LongArray openScanner() {
+    return new LongArray() {
+      private @Nullable Ordinals ordinals;
+
+      @Override
+      public long get(int index) {
+        Ordinals built = findOrdinals(1);
+        return built == null ? lookUpOrdinal(index) : built.get(index);
+      }
+
+      @Override
+      public void gather(int[] indexes, int count, long[] target) {
+        Ordinals built = findOrdinals(count);
+        for (int index = 0; index < count; index++) {
+          target[index] = built == null ? lookUpOrdinal(indexes[index]) : built.get(indexes[index]);
+        }
+      }
+
+      @Override
+      public void copyRange(int from, int count, long[] target, int offset) {
+        Ordinals built = findOrdinals(count);
+        if (built == null) {
+          for (int index = 0; index < count; index++) {
+            target[offset + index] = lookUpOrdinal(from + index);
+          }
+        } else {
+          BitUnpacker.unpackValues(
+              built.bytes, (long) from * built.width, built.width, 0L, target, offset, count);
+        }
+      }
+
+      private @Nullable Ordinals findOrdinals(int count) {
+        if (ordinals == null && !isLookup(count)) {
+          ordinals = getColumn();
+        }
+        return ordinals;
+      }
+    };
+  }
+
+  @Override
   public void gather(int[] indexes, int count, long[] target) {
-    PackedInts.Mutable ordinals = isLookup(count) ? null : getColumn();
-    for (int index = 0; index < count; index++) {
-      target[index] =
-          ordinals == null ? lookUpOrdinal(indexes[index]) : ordinals.get(indexes[index]);
+    openScanner().gather(indexes, count, target);
+  }
+
+  /** Fields of {@code width} bits, followed by a spare word. */
+  private record Ordinals(byte[] bytes, int width) {
+    long get(int index) {
+      long bit = (long) index * width;
+      return ((long) BitUtil.VH_LE_LONG.get(bytes, (int) (bit >>> 3)) >>> (bit & 7))
+          & ((1L << width) - 1);
+    }
+
+    /** The field must be 0. */
+    void set(int index, long ordinal) {
+      long bit = (long) index * width;
+      int offset = (int) (bit >>> 3);
+      BitUtil.VH_LE_LONG.set(
+          bytes, offset, (long) BitUtil.VH_LE_LONG.get(bytes, offset) | ordinal << (bit & 7));
     }
   }
 
@@ -72,20 +129,20 @@ final class DerivedOrdinals implements LongArray {
   }
 
   /** The lock keeps concurrent scans from building one column each. */
-  private synchronized PackedInts.Mutable getColumn() {
+  private synchronized Ordinals getColumn() {
     return column.getBlock(0);
   }
 
-  private Decoded<PackedInts.Mutable> buildColumn() {
+  private Decoded<Ordinals> buildColumn() {
     int width = PackedInts.bitsRequired(terms.getStatistics().termCount());
-    PackedInts.Mutable ordinals =
-        PackedInts.getMutable(documents.valueCount(), width, PackedInts.COMPACT);
+    int byteCount = Math.toIntExact((long) documents.valueCount() * width / Byte.SIZE + Long.BYTES);
+    var ordinals = new Ordinals(new byte[byteCount], width);
     RankBitmap bitmap = documents.bitmap();
     SegmentInvertedIndex.visitConcatenatedPostings(
         terms,
         bitmap == null ? document -> document : bitmap::getRank,
         (ordinal, index, _) -> ordinals.set(index, ordinal));
     lookupCount = 0;
-    return new Decoded<>(ordinals, ordinals.ramBytesUsed());
+    return new Decoded<>(ordinals, byteCount);
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.index.engine.segment;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.block.BlockArrayWriter;
 import dev.convoy.index.engine.column.BlockImpacts;
 import dev.convoy.index.engine.column.ColumnSet;
@@ -28,7 +29,7 @@ final class SealedColumnWriter {
   private static final int MAX_NARROW_BITS = 20;
 
   /** Wider ordinals are rebuilt from the postings. They belong to identifiers. */
-  private static final int MAX_ORDINAL_BITS = 18;
+  private static final double MAX_ORDINAL_BITS = 18.5;
 
   /** The same limit in version 1, which also omits wide numbers. */
   private static final int MAX_NARROW_ORDINAL_BITS = 12;
@@ -50,6 +51,7 @@ final class SealedColumnWriter {
   private final ValueBuffer buffer;
   private final int maxDoc;
   private final boolean keepsAllColumns;
+  private final boolean hasTimestamps;
   private final boolean isSortedByTimestamp;
   private final boolean writesSearchIndexes;
   private final List<String> rowFields = new ArrayList<>();
@@ -62,6 +64,7 @@ final class SealedColumnWriter {
   // The last column.
   private long[] codes = new long[0];
   private byte @Nullable [] unwrittenBitmap;
+  private @Nullable ValueOrderFormat timeOrder;
 
   /** {@code writesSearchIndexes} selects version 2 of the file. */
   SealedColumnWriter(
@@ -75,6 +78,7 @@ final class SealedColumnWriter {
     this.buffer = buffer;
     this.maxDoc = order.getDocumentCount();
     this.keepsAllColumns = keepsAllColumns;
+    this.hasTimestamps = order.hasTimestamps();
     this.isSortedByTimestamp = order.hasTimestamps() && order.getSortField() == null;
     this.writesSearchIndexes = writesSearchIndexes;
   }
@@ -140,10 +144,28 @@ final class SealedColumnWriter {
     } else {
       ArrayWriter lists =
           (values, count) -> arrays.writeAscendingLists(values, count, buffer.count);
-      new ValueOrderFormat(buffer, codes)
-          .writeOrder(header, arrays::writeValues, lists, writesSearchIndexes);
+      var format = new ValueOrderFormat(buffer, codes);
+      format.writeOrder(header, arrays::writeValues, lists, writesSearchIndexes);
+      if (hasTimestamps
+          && writesSearchIndexes
+          && field.getName().equals(ColumnSet.TIMESTAMP_FIELD)) {
+        timeOrder = format;
+      }
     }
     return true;
+  }
+
+  /** Writes the sequence numbers that belong to the last value index, or returns false. */
+  boolean writeMinSeqNos(SealedOrder order) throws IOException {
+    ValueOrderFormat format = timeOrder;
+    timeOrder = null;
+    if (format != null) {
+      order.collectField(ShardSnapshot.SEQ_NO_FIELD).loadValues(buffer);
+      buffer.sortByDocument(maxDoc);
+      long[] minimums = format.computeMinSeqNos(buffer.values);
+      arrays.writeValues(minimums, minimums.length);
+    }
+    return format != null;
   }
 
   private boolean needsValueIndex(FieldSources field) {

@@ -20,6 +20,9 @@ final class SealedSections {
   /** Named by the first field that refers to it. */
   static final SectionType BITMAP = new SectionType(8, 1, true);
 
+  /** Belongs to the value index of the timestamps. */
+  static final SectionType MIN_SEQ_NOS = new SectionType(9, 1, false);
+
   static final List<SectionType> ALL =
       List.of(
           SUMMARY,
@@ -30,7 +33,8 @@ final class SealedSections {
           ENGINE_STATE,
           FIELD,
           VALUE_INDEX,
-          BITMAP);
+          BITMAP,
+          MIN_SEQ_NOS);
 
   /** The name of a section that a file has once. */
   static final String UNNAMED = "";

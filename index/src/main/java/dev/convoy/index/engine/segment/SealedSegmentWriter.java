@@ -185,6 +185,9 @@ public final class SealedSegmentWriter {
       if (columns.writeValueIndex(sources)) {
         finishSection(SealedSections.VALUE_INDEX, field, false);
       }
+      if (columns.writeMinSeqNos(order)) {
+        finishSection(SealedSections.MIN_SEQ_NOS, field, false);
+      }
     }
   }
 

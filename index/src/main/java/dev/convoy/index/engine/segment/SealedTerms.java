@@ -2,6 +2,7 @@ package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.document.CompressedBlock;
 import dev.convoy.index.engine.block.BlockArray;
+import dev.convoy.index.engine.block.BlockCache;
 import dev.convoy.index.engine.block.BlockFile;
 import dev.convoy.index.engine.block.BlockList;
 import dev.convoy.index.engine.block.CachedBlocks;
@@ -124,7 +125,7 @@ final class SealedTerms implements InvertedIndex {
 
   /** Returns a view whose block 0 is the result of {@code builder}. A field can have one. */
   <T> CachedBlocks<T> createCacheEntry(Supplier<Decoded<T>> builder) {
-    return new CachedBlocks<>(blocks, 1, _ -> builder.get());
+    return new CachedBlocks<>(blocks, BlockCache.COLUMN_DECODER_ID, _ -> builder.get());
   }
 
   private int getSeparatorOffset(int blockIndex) {

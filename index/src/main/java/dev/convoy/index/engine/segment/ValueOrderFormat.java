@@ -88,7 +88,7 @@ final class ValueOrderFormat {
           "a value order of %d leaves and the unlisted ranks [%d, %d) does not have %d values"
               .formatted(leafCount, unlisted.from(), unlisted.to(), valueCount));
     }
-    return new ValueOrder(values, valueCount, indexes, boundaries, unlisted);
+    return new ValueOrder(values, valueCount, indexes, boundaries, unlisted, null);
   }
 
   /**
@@ -132,6 +132,17 @@ final class ValueOrderFormat {
     if (omitsRanks) {
       writeUnlisted(from, to, middleCount, metadata, arrays);
     }
+  }
+
+  /** Returns {@link ValueOrder#minSeqNos}. {@code seqNos} has an element for each value. */
+  long[] computeMinSeqNos(long[] seqNos) {
+    long[] minimums = new long[Math.ceilDiv(order.length, ValueOrder.SEQ_NO_BLOCK_SIZE)];
+    Arrays.fill(minimums, Long.MAX_VALUE);
+    for (int rank = 0; rank < order.length; rank++) {
+      int block = rank / ValueOrder.SEQ_NO_BLOCK_SIZE;
+      minimums[block] = Math.min(minimums[block], seqNos[order[rank]]);
+    }
+    return minimums;
   }
 
   private void writeUnlisted(

@@ -5,7 +5,6 @@ import static dev.convoy.index.engine.column.BlockImpacts.BLOCK_SIZE;
 
 import dev.convoy.index.engine.column.BlockImpacts;
 import dev.convoy.index.engine.column.LongArray;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -37,8 +36,12 @@ record CompetitiveClause(SegmentRanking ranking, List<TermBound> terms, SegmentR
   }
 
   @Override
-  public DocumentSource openSource(List<DocumentFilter> filters) throws IOException {
-    filters.add(ranking.openScoreFilter());
+  public long estimateBitsCost(long maxCost) {
+    return ranking.getConstant() >= ranking.getMinBound() ? maxCost : 4 * estimateCost(maxCost);
+  }
+
+  @Override
+  public DocumentSource openSource(List<DocumentFilter> filters) {
     return new WindowSource(openBits(), range);
   }
 

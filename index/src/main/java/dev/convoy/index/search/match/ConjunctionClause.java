@@ -15,6 +15,12 @@ final class ConjunctionClause implements SegmentClause {
   /** Filtering one candidate costs about as much as finding the bits of this many documents. */
   private static final int FILTER_COST = 5;
 
+  /** Opening a block of a column for a filter costs as much as scanning this many values. */
+  private static final int BLOCK_COST = 300;
+
+  /** Combining windows of this many documents costs as much as scanning one value. */
+  private static final int WINDOW_COST_DIVISOR = 32;
+
   private final List<SegmentClause> clauses;
   private final SegmentRange range;
 
@@ -56,7 +62,7 @@ final class ConjunctionClause implements SegmentClause {
   public DocumentSource openSource(List<DocumentFilter> filters) throws IOException {
     long cost = estimateCost(Long.MAX_VALUE);
     boolean hasLead = cost <= range.getSize();
-    boolean isDense = !hasLead || (clauses.size() > 1 && cost * FILTER_COST > range.getSize());
+    boolean isDense = !hasLead || (clauses.size() > 1 && prefersBits(cost));
     if (isDense && !clauses.isEmpty() && range.getSize() > NEGLIGIBLE_COST) {
       return new WindowSource(openBits(), range);
     }
@@ -85,10 +91,33 @@ final class ConjunctionClause implements SegmentClause {
     return new Intersection();
   }
 
+  private boolean prefersBits(long candidateCount) throws IOException {
+    if (candidateCount * FILTER_COST > range.getSize()) {
+      return true;
+    }
+    long maxCost =
+        estimateFilterCost(candidateCount, range.getSize()) - range.getSize() / WINDOW_COST_DIVISOR;
+    for (int index = 1;
+        index < clauses.size() && candidateCount > NEGLIGIBLE_COST && maxCost > 0;
+        index++) {
+      if (clauses.get(index).estimateBitsCost(maxCost) < maxCost) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the cost of testing candidates among {@code size} documents, in scanned values. */
+  private static long estimateFilterCost(long candidateCount, int size) {
+    long blockCount = Math.min(candidateCount, size / ColumnValues.BATCH_SIZE);
+    return Math.min(size, candidateCount * FILTER_COST + blockCount * BLOCK_COST);
+  }
+
   /** Chooses between the bits and the filter of a clause by the density of each window. */
   private final class Intersection implements DocumentBits {
     private final @Nullable DocumentBits[] bits = new DocumentBits[clauses.size()];
     private final @Nullable DocumentFilter[] filters = new DocumentFilter[clauses.size()];
+    private final long[] bitsCosts = new long[clauses.size()];
     private final long[] matches = Words.createWindow();
     private final long[] clauseWords = Words.createWindow();
     private final int[] docs = new int[ColumnValues.BATCH_SIZE];
@@ -100,7 +129,10 @@ final class ConjunctionClause implements SegmentClause {
       getBits(0).setBits(from, to, matches);
       for (int index = 1; index < clauses.size(); index++) {
         int count = Words.countBits(matches, 0, wordCount);
-        if (count * FILTER_COST > to - from) {
+        if (count * FILTER_COST > to - from
+            || (count > 0
+                && getBitsCost(index) * (to - from) / range.getSize()
+                    < estimateFilterCost(count, to - from))) {
           Arrays.fill(clauseWords, 0, wordCount, 0);
           getBits(index).setBits(from, to, clauseWords);
           for (int word = 0; word < wordCount; word++) {
@@ -113,6 +145,14 @@ final class ConjunctionClause implements SegmentClause {
       for (int word = 0; word < wordCount; word++) {
         words[word] |= matches[word];
       }
+    }
+
+    private long getBitsCost(int index) throws IOException {
+      if (bitsCosts[index] == 0) {
+        bitsCosts[index] =
+            1 + Math.min(range.getSize(), clauses.get(index).estimateBitsCost(range.getSize()));
+      }
+      return bitsCosts[index];
     }
 
     private DocumentBits getBits(int index) throws IOException {

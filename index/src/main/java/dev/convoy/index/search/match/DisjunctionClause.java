@@ -30,6 +30,15 @@ record DisjunctionClause(List<SegmentClause> clauses, SegmentRange range) implem
   }
 
   @Override
+  public long estimateBitsCost(long maxCost) throws IOException {
+    long cost = 0;
+    for (int index = 0; index < clauses.size() && cost < maxCost; index++) {
+      cost += clauses.get(index).estimateBitsCost(maxCost);
+    }
+    return cost;
+  }
+
+  @Override
   public DocumentBits openBits() throws IOException {
     List<DocumentBits> alternatives = new ArrayList<>();
     for (SegmentClause clause : clauses) {

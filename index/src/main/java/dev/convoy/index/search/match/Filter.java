@@ -112,7 +112,14 @@ sealed interface Filter {
         throws IOException {
       range.budget().checkDeadline();
       return TermsClause.open(
-          query.getField(), index -> TermIds.findMatches(query, searcher, index, range), range);
+          query.getField(),
+          index ->
+              searcher.computeForSegment(
+                  range.leaf(),
+                  this,
+                  TermIds.class,
+                  () -> TermIds.findMatches(query, searcher, index, range)),
+          range);
     }
   }
 

@@ -96,7 +96,7 @@ public final class MatchPlan {
    */
   public @Nullable SegmentMatches openSegment(
       SnapshotSearcher searcher, SegmentRange range, boolean checksTime) throws IOException {
-    return openSegment(searcher, range, checksTime, null, false);
+    return openSegment(searcher, range, checksTime, filter, null, false);
   }
 
   /** Returns a plan with the same matches, but without scores. */
@@ -114,11 +114,18 @@ public final class MatchPlan {
     return hasPhrase(filter);
   }
 
-  /** Like {@link #openSegment}, but may omit the matches that {@code ranking} would not keep. */
+  /**
+   * Returns at least the matches that {@code ranking} would keep. Its scorer tests the whole query,
+   * so the alternatives among the scored terms are not tested here too.
+   */
   public @Nullable SegmentMatches openCompetitive(
       SnapshotSearcher searcher, SegmentRange range, boolean checksTime, SegmentRanking ranking)
       throws IOException {
-    return openSegment(searcher, range, checksTime, ranking.openClause(), false);
+    List<Filter> children = new ArrayList<>(filter.children());
+    children.removeIf(
+        child -> child instanceof Filter.AnyTerm any && ranking.coversAlternatives(any));
+    return openSegment(
+        searcher, range, checksTime, new Filter.And(children), ranking.openClause(), false);
   }
 
   /** Like {@link #openSegment}, for the documents with a value of the listed {@code ranks}. */
@@ -131,7 +138,7 @@ public final class MatchPlan {
       throws IOException {
     ValueOrder order = Objects.requireNonNull(column.findValueOrder());
     DocumentSet candidates = ValueClause.collectRanks(column, order, List.of(ranks), range);
-    return openSegment(searcher, range, checksTime, candidates.toClause(), false);
+    return openSegment(searcher, range, checksTime, filter, candidates.toClause(), false);
   }
 
   /** Like {@link #openSegment}, for the documents with one of {@code count} consecutive terms. */
@@ -145,7 +152,7 @@ public final class MatchPlan {
       throws IOException {
     SegmentClause terms =
         TermsClause.open(column.name(), _ -> new TermIds(firstId, count, null), range);
-    return openSegment(searcher, range, checksTime, Objects.requireNonNull(terms), false);
+    return openSegment(searcher, range, checksTime, filter, Objects.requireNonNull(terms), false);
   }
 
   /** Returns about how many candidates a search of {@code range} reads, time bounds aside. */
@@ -178,6 +185,7 @@ public final class MatchPlan {
             searcher,
             range,
             query.isBounded(),
+            filter,
             candidates.isRange() ? null : candidates.toClause(),
             true),
         range);
@@ -205,16 +213,17 @@ public final class MatchPlan {
       SnapshotSearcher searcher,
       SegmentRange range,
       boolean checksTime,
+      Filter.And required,
       @Nullable SegmentClause candidates,
       boolean areLive)
       throws IOException {
-    List<SegmentClause> clauses = new ArrayList<>(filter.children().size() + 1);
+    List<SegmentClause> clauses = new ArrayList<>(required.children().size() + 1);
     if (candidates != null) {
       clauses.add(candidates);
     }
     // Lucene would advance every clause to each document that a column test then rejects.
     boolean scorerLeads = needsScores && !testsColumnValues;
-    if (!scorerLeads && !filter.tryOpenChildren(searcher, range, clauses)) {
+    if (!scorerLeads && !required.tryOpenChildren(searcher, range, clauses)) {
       return null;
     }
     if (checksTime) {

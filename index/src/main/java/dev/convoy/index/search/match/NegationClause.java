@@ -22,6 +22,11 @@ record NegationClause(SegmentClause excluded, SegmentRange range) implements Seg
   }
 
   @Override
+  public long estimateBitsCost(long maxCost) throws IOException {
+    return excluded.estimateBitsCost(maxCost);
+  }
+
+  @Override
   public DocumentBits openBits() throws IOException {
     DocumentBits bits = excluded.openBits();
     long[] window = Words.createWindow();

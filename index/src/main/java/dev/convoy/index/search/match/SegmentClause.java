@@ -20,6 +20,13 @@ interface SegmentClause {
 
   DocumentFilter openFilter(long candidateCount) throws IOException;
 
+  /**
+   * Returns the cost of {@link #openBits} in scanned values, or any value from {@code maxCost} up.
+   */
+  default long estimateBitsCost(long maxCost) throws IOException {
+    return maxCost;
+  }
+
   /** Needs no estimate, and may be used beside a filter of the same clause. */
   DocumentBits openBits() throws IOException;
 }

@@ -68,7 +68,7 @@ public final class SegmentRanking implements Scores {
   /** Keeps and scores the matches that may enter the queue, and returns their number. */
   public int retainScored(int[] docs, int count) throws IOException {
     if (filter == null) {
-      filter = openScoreFilter();
+      filter = new ScoreFilter(this, terms, reader);
     }
     int competitiveCount = filter.retainMatches(docs, count);
     if (competitiveCount == 0) {
@@ -97,8 +97,14 @@ public final class SegmentRanking implements Scores {
     return new CompetitiveClause(this, terms, Objects.requireNonNull(range));
   }
 
-  ScoreFilter openScoreFilter() throws IOException {
-    return new ScoreFilter(this, terms, reader);
+  /** Returns whether {@link #openClause} is at least as selective as {@code alternatives}. */
+  boolean coversAlternatives(Filter.AnyTerm alternatives) {
+    return getConstant() < getMinBound()
+        && bounds.listTerms().stream()
+            .allMatch(
+                scored ->
+                    scored.term().field().equals(alternatives.field())
+                        && alternatives.terms().contains(scored.term().bytes()));
   }
 
   double getConstant() {

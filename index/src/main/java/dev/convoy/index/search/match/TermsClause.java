@@ -84,6 +84,14 @@ final class TermsClause implements SegmentClause {
   }
 
   @Override
+  public long estimateBitsCost(long maxCost) {
+    // A tail finds a term's postings by scanning the column.
+    return ids.count() > MAX_CURSOR_COUNT || ColumnValues.isTail(range.leaf().reader())
+        ? maxCost
+        : 2 * estimateMatchCount(maxCost / 2 + 1);
+  }
+
+  @Override
   public DocumentBits openBits() throws IOException {
     if (prefersScan()) {
       return range.openValueBits(column.name(), ids.toPredicate(range.budget()));

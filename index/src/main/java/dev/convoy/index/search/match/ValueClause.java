@@ -106,20 +106,55 @@ final class ValueClause implements SegmentClause {
   }
 
   @Override
+  public long estimateBitsCost(long maxCost) {
+    return findRanks(maxCost / 4) ? estimateListingCost(selectListedRanks()) : maxCost;
+  }
+
+  /**
+   * A search that may stop early scans first, and lists once the scan has cost a part of that. The
+   * other clauses decide how far it reads, so no estimate of this one can tell.
+   */
+  @Override
   public DocumentBits openBits() throws IOException {
-    if (findRanks(range.getSize())) {
-      DocumentIndex documents = column.documents();
-      boolean isComplementSmaller =
-          matchingCount > documents.valueCount() / 2
-              && documents.isSingleValued()
-              && documents.valueCount() == range.leaf().reader().maxDoc();
-      List<Ranks> ranks = isComplementSmaller ? listOtherRanks() : matchingRanks;
-      if (prefersListing(ranks)) {
-        SegmentClause listed = listMatches(ranks);
-        return (isComplementSmaller ? new NegationClause(listed, range) : listed).openBits();
-      }
+    long listingCost =
+        findRanks(range.getSize()) ? estimateListingCost(selectListedRanks()) : Long.MAX_VALUE;
+    if (listingCost >= range.getSize()) {
+      return range.openValueBits(column.name(), predicate);
     }
-    return range.openValueBits(column.name(), predicate);
+    if (prefersListing(selectListedRanks())) {
+      return listBits();
+    }
+    return new DocumentBits() {
+      private DocumentBits bits = range.openValueBits(column.name(), predicate);
+      private long remainingScanCount = listingCost / 2;
+      private boolean isListed;
+
+      @Override
+      public void setBits(int from, int to, long[] words) throws IOException {
+        if (!isListed && remainingScanCount < 0 && range.endDoc() - from > listingCost) {
+          bits = listBits();
+          isListed = true;
+        }
+        remainingScanCount -= to - from;
+        bits.setBits(from, to, words);
+      }
+    };
+  }
+
+  private DocumentBits listBits() throws IOException {
+    SegmentClause listed = listMatches(selectListedRanks());
+    return (listsComplement() ? new NegationClause(listed, range) : listed).openBits();
+  }
+
+  private List<Ranks> selectListedRanks() {
+    return listsComplement() ? listOtherRanks() : matchingRanks;
+  }
+
+  private boolean listsComplement() {
+    DocumentIndex documents = column.documents();
+    return matchingCount > documents.valueCount() / 2
+        && documents.isSingleValued()
+        && documents.valueCount() == range.leaf().reader().maxDoc();
   }
 
   /**

@@ -51,6 +51,8 @@ public final class SnapshotSearcher extends IndexSearcher {
   private final IdentityHashMap<Query, Weight> filterWeights = new IdentityHashMap<>(1);
   private final Map<Term, TermStatistics> termStatistics = new HashMap<>();
   private final Map<String, CollectionStatistics> fieldStatistics = new HashMap<>();
+  private final IdentityHashMap<Object, Object> segmentResults = new IdentityHashMap<>(1);
+  private int currentLeafOrd = -1;
 
   private final Map<Object, Object> derivedValues = HashMap.newHashMap(0);
 
@@ -119,6 +121,22 @@ public final class SnapshotSearcher extends IndexSearcher {
     return statistics == null
         ? null
         : getSimilarity().scorer(boost, collectionStatistics(term.field()), statistics);
+  }
+
+  /** Keeps a result by the identity of {@code key}, until another segment asks for one. */
+  public synchronized <T> T computeForSegment(
+      LeafReaderContext leaf, Object key, Class<T> type, IOSupplier<T> supplier)
+      throws IOException {
+    if (leaf.ord != currentLeafOrd) {
+      currentLeafOrd = leaf.ord;
+      segmentResults.clear();
+    }
+    Object result = segmentResults.get(key);
+    if (result == null) {
+      result = supplier.get();
+      segmentResults.put(key, result);
+    }
+    return type.cast(result);
   }
 
   private Weight getWeight(Query query, boolean needsScores) throws IOException {

@@ -57,8 +57,17 @@ public record DecimalScale(double divisor, boolean isFloat) implements ValueScal
 
   @Override
   public void decodeValues(long[] codes, int from, int to) {
+    if (isFloat) {
+      for (int index = from; index < to; index++) {
+        codes[index] = decodeValue(codes[index]);
+      }
+      return;
+    }
+    // Without the branch, the compiler vectorizes this loop.
+    double unit = divisor;
     for (int index = from; index < to; index++) {
-      codes[index] = decodeValue(codes[index]);
+      long sign = codes[index] >> (Long.SIZE - 1);
+      codes[index] = sign ^ Double.doubleToRawLongBits((double) (codes[index] ^ sign) / unit);
     }
   }
 

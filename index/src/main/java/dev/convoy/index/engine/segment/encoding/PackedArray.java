@@ -231,19 +231,28 @@ public record PackedArray(
 
     @Override
     public void copyRange(int from, int count, int[] target) {
-      if (count < MIN_SCAN_COUNT) {
+      if (count < MIN_SCAN_COUNT || scale != null) {
         PackedArray.this.copyRange(from, count, target);
         return;
       }
       for (int copied = 0; copied < count; ) {
         int start = (from + copied) & (BLOCK_SIZE - 1);
         int length = Math.min(count - copied, BLOCK_SIZE - start);
-        decodeBlock((from + copied) >>> BLOCK_SHIFT);
-        long[] values = decoded;
-        for (int index = 0; index < length; index++) {
-          target[copied + index] = (int) values[start + index];
+        openBlock((from + copied) >>> BLOCK_SHIFT);
+        long position = (long) byteOffset * Byte.SIZE + (long) start * width;
+        BitUnpacker.unpackValues(
+            window.getBytes(), position, width, (int) base, target, copied, length);
+        if (rise != 0) {
+          addLine((int) rise, start - copied, target, copied, copied + length);
         }
         copied += length;
+      }
+    }
+
+    /** {@code shift} turns an index of {@code target} into one of the block. */
+    private static void addLine(int step, int shift, int[] target, int from, int to) {
+      for (int index = from; index < to; index++) {
+        target[index] += (step * (index + shift)) >> BLOCK_SHIFT;
       }
     }
 
