@@ -170,7 +170,8 @@ record BestHitsSearch(
     }
     long candidateCount = plan.matches().estimateCandidateCount(searcher, range);
     long endRank = rank + candidateCount / CANDIDATES_PER_TERM;
-    long step = 1 + (long) plan.request().hits().getWindowSize() * termCount / (candidateCount + 1);
+    long step =
+        1L + (long) plan.request().hits().getWindowSize() * termCount / (candidateCount + 1);
     for (; rank < termCount; step *= 4) {
       if (!bounds.mayEnterQueue(termsInOrder.apply(rank), queue)) {
         return true;
@@ -234,7 +235,7 @@ record BestHitsSearch(
       // Bounds are known by block, so a part starts with one.
       int start = (int) Math.max(range.startDoc(), (end - size - 1) & -ColumnValues.BATCH_SIZE);
       collector.accept(createPart(start, end));
-      size = end - start;
+      size = (long) end - start;
       end = start;
     }
     return end;

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class PostingsIterator extends PostingsEnum {
   private static final int BUFFER_SIZE = 128;
   private static final int SKIP_BUFFER_SIZE = 4;
+  private static final int SCAN_STEP = 8;
 
   private final LongArray documents;
   private final @Nullable LongArray positions;
@@ -49,14 +50,25 @@ public final class PostingsIterator extends PostingsEnum {
   public int advance(int target) {
     if (next == bufferLength || buffer[bufferLength - 1] < target) {
       int from = bufferStart + bufferLength;
-      int found = documents.findLowerBound(from, to, target);
+      // The distance that the last buffer covered predicts the next one's.
+      boolean isNear =
+          bufferLength > 0
+              && (long) (target - buffer[bufferLength - 1]) * bufferLength
+                  <= (buffer[bufferLength - 1] - buffer[0] + 1L) * BUFFER_SIZE;
+      boolean isFound =
+          isNear && fillBuffer(from, BUFFER_SIZE) && buffer[bufferLength - 1] >= target;
       // After a long skip, the following postings are unlikely to be needed.
-      if (!fillBuffer(found, found - from > BUFFER_SIZE ? SKIP_BUFFER_SIZE : BUFFER_SIZE)) {
+      if (!isFound
+          && !fillBuffer(
+              documents.findLowerBound(bufferStart + bufferLength, to, target), SKIP_BUFFER_SIZE)) {
         document = NO_MORE_DOCS;
         return document;
       }
     }
     int index = next;
+    while (index + SCAN_STEP < bufferLength && buffer[index + SCAN_STEP] < target) {
+      index += SCAN_STEP;
+    }
     while (buffer[index] < target) {
       index++;
     }

@@ -53,7 +53,7 @@ public record ValueOrder(
 
   /** Returns the ranks of the values from {@code min} to {@code max}, inclusive. */
   public Ranks findRanks(long min, long max) {
-    int from = countBelow(min);
+    int from = min == Long.MIN_VALUE ? 0 : countBelow(min);
     int to = max == Long.MAX_VALUE ? valueCount : countBelow(max + 1);
     return new Ranks(from, Math.max(from, to));
   }
@@ -81,14 +81,8 @@ public record ValueOrder(
 
   /** Returns a lower bound for the sequence numbers of nonempty {@code ranks}. */
   public long findMinSeqNo(Ranks ranks) {
-    LongArray scanner = Objects.requireNonNull(minSeqNos).openScanner();
-    long minimum = Long.MAX_VALUE;
-    for (int block = ranks.from / SEQ_NO_BLOCK_SIZE;
-        block <= (ranks.to - 1) / SEQ_NO_BLOCK_SIZE;
-        block++) {
-      minimum = Math.min(minimum, scanner.get(block));
-    }
-    return minimum;
+    return Objects.requireNonNull(minSeqNos)
+        .findMinimum(ranks.from / SEQ_NO_BLOCK_SIZE, Math.ceilDiv(ranks.to, SEQ_NO_BLOCK_SIZE));
   }
 
   public long getValue(int rank) {

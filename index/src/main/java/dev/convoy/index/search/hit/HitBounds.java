@@ -2,7 +2,6 @@ package dev.convoy.index.search.hit;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.Column;
-import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.query.SnapshotSearcher;
@@ -101,13 +100,8 @@ public final class HitBounds {
     if (endDoc - startDoc == reader.maxDoc()) {
       return seqNos.minimum();
     }
-    LongArray minimums = seqNos.blockMinimums().openScanner();
-    long minimum = Long.MAX_VALUE;
     int shift = seqNos.blockShift();
-    for (int block = startDoc >>> shift; block <= (endDoc - 1) >>> shift; block++) {
-      minimum = Math.min(minimum, minimums.get(block));
-    }
-    return minimum;
+    return seqNos.blockMinimums().findMinimum(startDoc >>> shift, ((endDoc - 1) >>> shift) + 1);
   }
 
   /** Returns the column of a keyword sort in which documents follow the order of their terms. */

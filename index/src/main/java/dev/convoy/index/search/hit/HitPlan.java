@@ -3,6 +3,7 @@ package dev.convoy.index.search.hit;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
@@ -20,6 +21,7 @@ import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
@@ -30,6 +32,9 @@ import tools.jackson.databind.JsonNode;
 
 /** A {@link HitRequest} resolved against one mapping: turns matching documents into hits. */
 public final class HitPlan {
+  /** Most documents of a smaller batch become hits. */
+  private static final int MIN_TIE_BATCH_SIZE = 16;
+
   private final HitRequest request;
   private final List<SortSource> sources = new ArrayList<>();
   private final @Nullable MappedField collapseField;
@@ -191,6 +196,7 @@ public final class HitPlan {
     private final LeafReader reader;
     private final SearchBudget budget;
     private @Nullable HitRanks ranks;
+    private @Nullable LongArray seqNoScanner;
 
     /** The first sort key keeps every document from this rank on out of the queue. */
     private long rejectedRank = HitRanks.NO_REJECTION;
@@ -228,6 +234,12 @@ public final class HitPlan {
      */
     public void collectBatch(DocumentBatch batch, boolean reverses, HitQueue queue)
         throws IOException {
+      if (batch.getCount() > MIN_TIE_BATCH_SIZE
+          && sources.size() == 1
+          && firstKey.isDescendingScore()) {
+        collectOldestFirst(batch.getDocs(), batch.getCount(), queue);
+        return;
+      }
       long[] batchRanks = getRanks().readRanks(batch);
       int[] docs = batch.getDocs();
       int count = batch.getCount();
@@ -235,6 +247,38 @@ public final class HitPlan {
         int row = reverses ? count - 1 - i : i;
         if (batchRanks[row] < rejectedRank && !collect(docs[row], queue)) {
           rejectedRank = HitRanks.rejectRank(batchRanks[row], rejectedRank);
+        }
+      }
+    }
+
+    /**
+     * Sequence numbers break the ties of scores. Reading them for the whole batch, and in ascending
+     * order, keeps all but the hits from being read one by one.
+     */
+    private void collectOldestFirst(int[] docs, int count, HitQueue queue) throws IOException {
+      if (seqNoScanner == null) {
+        seqNoScanner = columns.getSeqNos().openScanner();
+      }
+      long[] keys = new long[count];
+      seqNoScanner.gather(docs, count, keys);
+      long minimum = Arrays.stream(keys).min().orElseThrow();
+      int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+      Arrays.setAll(keys, row -> (keys[row] - minimum) << rowBits | row);
+      Arrays.sort(keys);
+      int shard = searcher.getSnapshot().getShardId().shard();
+      float rejectedScore = Float.NEGATIVE_INFINITY;
+      for (long key : keys) {
+        int doc = docs[(int) key & ((1 << rowBits) - 1)];
+        float score = scores.getScore(doc);
+        if (score > rejectedScore) {
+          long seqNo = minimum + (key >>> rowBits);
+          var hit =
+              new Hit(searcher.getIndexName(), shard, seqNo, score, new Object[] {score}, null);
+          if (mayEnterQueue(hit, queue)) {
+            var _ = collect(doc, queue);
+          } else {
+            rejectedScore = score;
+          }
         }
       }
     }

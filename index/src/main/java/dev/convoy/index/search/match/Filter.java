@@ -112,14 +112,7 @@ sealed interface Filter {
         throws IOException {
       range.budget().checkDeadline();
       return TermsClause.open(
-          query.getField(),
-          index ->
-              searcher.computeForSegment(
-                  range.leaf(),
-                  this,
-                  TermIds.class,
-                  () -> TermIds.findMatches(query, searcher, index, range)),
-          range);
+          query.getField(), index -> TermIds.findMatches(query, searcher, index, range), range);
     }
   }
 
@@ -140,8 +133,9 @@ sealed interface Filter {
   /** A phrase without slop. */
   record Phrase(PhraseQuery query) implements Filter {
     @Override
-    public @Nullable SegmentClause open(SnapshotSearcher searcher, SegmentRange range) {
-      return PhraseClause.open(query, range, new LuceneClause(searcher, query, range));
+    public @Nullable SegmentClause open(SnapshotSearcher searcher, SegmentRange range)
+        throws IOException {
+      return PhraseClause.open(searcher, query, range);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,19 +36,26 @@ final class PhraseClause implements SegmentClause {
 
   private final SegmentRange range;
   private final SegmentClause general;
+  private final PhraseFrequencies frequencies;
 
   /** {@code offset} is the term's position in the phrase. */
   private record PhraseTerm(InvertedIndex.Postings postings, int offset) {}
 
-  private PhraseClause(List<PhraseTerm> terms, SegmentRange range, SegmentClause general) {
+  private PhraseClause(
+      List<PhraseTerm> terms,
+      SegmentRange range,
+      SegmentClause general,
+      PhraseFrequencies frequencies) {
+    this.frequencies = frequencies;
     this.terms = terms;
     this.range = range;
     this.general = general;
   }
 
-  /** Returns null if the segment lacks a term. {@code general} is an equal clause. */
+  /** Returns null if the segment lacks a term. */
   static @Nullable SegmentClause open(
-      PhraseQuery query, SegmentRange range, SegmentClause general) {
+      SnapshotSearcher searcher, PhraseQuery query, SegmentRange range) throws IOException {
+    SegmentClause general = new LuceneClause(searcher, query, range);
     Column column = ColumnValues.findColumn(range.leaf().reader(), query.getField());
     InvertedIndex index = column == null ? null : column.terms();
     if (index == null) {
@@ -66,7 +74,7 @@ final class PhraseClause implements SegmentClause {
       terms.add(new PhraseTerm(postings, query.getPositions()[terms.size()]));
     }
     terms.sort(Comparator.comparingInt(term -> term.postings.to() - term.postings.from()));
-    return new PhraseClause(terms, range, general);
+    return new PhraseClause(terms, range, general, PhraseFrequencies.of(searcher, query));
   }
 
   @Override
@@ -133,6 +141,7 @@ final class PhraseClause implements SegmentClause {
 
     @Override
     public void setBits(int from, int to, long[] words) {
+      frequencies.startWindow(range.leaf(), from, to);
       TermCursor lead = cursors.getFirst();
       lead.index = lead.findDocument(lead.index, from);
       for (int end = lead.findDocument(lead.index, to); lead.index < end; ) {
@@ -141,6 +150,7 @@ final class PhraseClause implements SegmentClause {
           retainCandidates(cursors.get(term));
         }
         Words.setDocuments(docs, 0, count, Words.getBase(from), words);
+        frequencies.addOccurrences(docs, count);
       }
     }
 

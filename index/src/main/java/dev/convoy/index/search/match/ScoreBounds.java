@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds a query's scores in one shard by a constant plus the scores of its terms. The bounds only
- * select the documents that Lucene scores, so they never change a score.
+ * select the documents that are scored, so they never change a score.
  */
 public final class ScoreBounds {
   /** Bounds the buffers of a {@link ScoreFilter}. */
@@ -39,11 +39,15 @@ public final class ScoreBounds {
   private final List<ScoredTerm> terms = new ArrayList<>();
   private double constant;
   private long postingCount;
+  private @Nullable ScoredPhrase onlyPhrase;
 
   /** Whether Lucene adds the terms' scores as these bounds do, so that equal scores are bounded. */
   private boolean isExact = true;
 
   record ScoredTerm(Term term, SimScorer scorer) {}
+
+  /** A phrase that every match has, and that is the query's only scoring clause. */
+  record ScoredPhrase(PhraseQuery query, SimScorer scorer) {}
 
   private ScoreBounds(SnapshotSearcher searcher, Query query) {
     this.searcher = searcher;
@@ -59,6 +63,7 @@ public final class ScoreBounds {
       return null;
     }
     bounds.isExact &= bounds.constant == 0 && (bounds.terms.size() <= 2 || isOneSum(scored));
+    bounds.onlyPhrase = bounds.findOnlyPhrase(scored, 1);
     return bounds;
   }
 
@@ -80,6 +85,10 @@ public final class ScoreBounds {
 
   List<ScoredTerm> listTerms() {
     return terms;
+  }
+
+  @Nullable ScoredPhrase getOnlyPhrase() {
+    return onlyPhrase;
   }
 
   double getConstant() {
@@ -125,11 +134,28 @@ public final class ScoreBounds {
   }
 
   private void addTerm(Term term, float boost) throws IOException {
-    SimScorer scorer = searcher.findSimScorer(term, boost);
+    SimScorer scorer = searcher.findSimScorer(boost, term);
     if (scorer != null) {
       terms.add(new ScoredTerm(term, scorer));
       postingCount += searcher.getDocFreq(term);
     }
+  }
+
+  private @Nullable ScoredPhrase findOnlyPhrase(Query scored, float boost) throws IOException {
+    return switch (scored) {
+      case PhraseQuery phrase -> {
+        SimScorer scorer = searcher.findSimScorer(boost, phrase.getTerms());
+        yield scorer == null ? null : new ScoredPhrase(phrase, scorer);
+      }
+      case BoostQuery boosted -> findOnlyPhrase(boosted.getQuery(), boosted.getBoost() * boost);
+      case BooleanQuery bool -> {
+        List<BooleanClause> clauses = streamScoringClauses(bool).toList();
+        yield clauses.size() == 1 && clauses.getFirst().isRequired()
+            ? findOnlyPhrase(clauses.getFirst().query(), boost)
+            : null;
+      }
+      default -> null;
+    };
   }
 
   /** Lucene adds the clauses of one occurrence as doubles, and rounds once. */

@@ -3,10 +3,14 @@ package dev.convoy.index.search.match;
 import dev.convoy.index.search.common.Scores;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Scores those matches of one segment that can enter a queue of the best scores. */
@@ -22,6 +26,12 @@ public final class SegmentRanking implements Scores {
   private Threshold threshold = () -> null;
   private @Nullable ScoreFilter filter;
   private @Nullable ScorerCursor scorer;
+
+  // The last batch, if it was scored from a phrase's frequencies.
+  private @Nullable NumericDocValues norms;
+  private int[] phraseDocs = IntsRef.EMPTY_INTS;
+  private float[] phraseScores = new float[0];
+  private int phraseCount;
 
   /** A score that documents must reach or exceed to enter the queue. */
   public record MinScore(float score, boolean mustExceed) {}
@@ -67,6 +77,14 @@ public final class SegmentRanking implements Scores {
 
   /** Keeps and scores the matches that may enter the queue, and returns their number. */
   public int retainScored(int[] docs, int count) throws IOException {
+    ScoreBounds.ScoredPhrase phrase = bounds.getOnlyPhrase();
+    phraseCount = 0;
+    if (phrase != null) {
+      var frequencies = PhraseFrequencies.of(bounds.getSearcher(), phrase.query());
+      if (frequencies.covers(Objects.requireNonNull(range).leaf(), docs[0], docs[count - 1])) {
+        return scorePhrase(phrase, frequencies, docs, count);
+      }
+    }
     if (filter == null) {
       filter = new ScoreFilter(this, terms, reader);
     }
@@ -90,7 +108,37 @@ public final class SegmentRanking implements Scores {
 
   @Override
   public float getScore(int doc) {
-    return Objects.requireNonNull(scorer).getScore(doc);
+    return phraseCount > 0
+        ? phraseScores[Arrays.binarySearch(phraseDocs, 0, phraseCount, doc)]
+        : Objects.requireNonNull(scorer).getScore(doc);
+  }
+
+  /** Computes the scores of Lucene's phrase scorer. */
+  private int scorePhrase(
+      ScoreBounds.ScoredPhrase phrase, PhraseFrequencies frequencies, int[] docs, int count)
+      throws IOException {
+    if (norms == null) {
+      norms = Objects.requireNonNull(reader.getNormValues(phrase.query().getField()));
+    }
+    MinScore minimum = threshold.findMinScore();
+    phraseDocs = ArrayUtil.growNoCopy(phraseDocs, count);
+    phraseScores = ArrayUtil.grow(phraseScores, count);
+    for (int i = 0; i < count; i++) {
+      int doc = docs[i];
+      float score =
+          phrase
+              .scorer()
+              .score(
+                  frequencies.getFrequency(doc), norms.advanceExact(doc) ? norms.longValue() : 1);
+      if (minimum == null
+          || score > minimum.score
+          || (score == minimum.score && !minimum.mustExceed)) {
+        docs[phraseCount] = doc;
+        phraseDocs[phraseCount] = doc;
+        phraseScores[phraseCount++] = score;
+      }
+    }
+    return phraseCount;
   }
 
   SegmentClause openClause() {

@@ -178,7 +178,12 @@ final class ValueClause implements SegmentClause {
     }
     List<Ranks> ranks = new ArrayList<>();
     if (predicate instanceof ValuePredicate.Range(long min, long max)) {
-      ranks.add(found.findRanks(min, max));
+      // An end beyond the column's bounds needs no search.
+      ValueBounds bounds = Objects.requireNonNull(column.bounds());
+      ranks.add(
+          found.findRanks(
+              min <= bounds.minimum() ? Long.MIN_VALUE : min,
+              max >= bounds.maximum() ? Long.MAX_VALUE : max));
     } else if (predicate instanceof ValuePredicate.AnyOf set) {
       long[] values = set.ascending().longs;
       for (int i = 0; i < values.length; i++) {

@@ -51,8 +51,6 @@ public final class SnapshotSearcher extends IndexSearcher {
   private final IdentityHashMap<Query, Weight> filterWeights = new IdentityHashMap<>(1);
   private final Map<Term, TermStatistics> termStatistics = new HashMap<>();
   private final Map<String, CollectionStatistics> fieldStatistics = new HashMap<>();
-  private final IdentityHashMap<Object, Object> segmentResults = new IdentityHashMap<>(1);
-  private int currentLeafOrd = -1;
 
   private final Map<Object, Object> derivedValues = HashMap.newHashMap(0);
 
@@ -115,28 +113,20 @@ public final class SnapshotSearcher extends IndexSearcher {
     return statistics == null ? 0 : statistics.docFreq();
   }
 
-  /** Returns how Lucene scores a term of a scored query, or null if no document has it. */
-  public @Nullable SimScorer findSimScorer(Term term, float boost) throws IOException {
-    TermStatistics statistics = termStatistics.get(term);
-    return statistics == null
-        ? null
-        : getSimilarity().scorer(boost, collectionStatistics(term.field()), statistics);
-  }
-
-  /** Keeps a result by the identity of {@code key}, until another segment asks for one. */
-  public synchronized <T> T computeForSegment(
-      LeafReaderContext leaf, Object key, Class<T> type, IOSupplier<T> supplier)
-      throws IOException {
-    if (leaf.ord != currentLeafOrd) {
-      currentLeafOrd = leaf.ord;
-      segmentResults.clear();
+  /**
+   * Returns how Lucene scores a term or a phrase of a scored query, or null if no document has one
+   * of {@code terms}.
+   */
+  public @Nullable SimScorer findSimScorer(float boost, Term... terms) throws IOException {
+    var statistics = new TermStatistics[terms.length];
+    for (int index = 0; index < terms.length; index++) {
+      TermStatistics found = termStatistics.get(terms[index]);
+      if (found == null) {
+        return null;
+      }
+      statistics[index] = found;
     }
-    Object result = segmentResults.get(key);
-    if (result == null) {
-      result = supplier.get();
-      segmentResults.put(key, result);
-    }
-    return type.cast(result);
+    return getSimilarity().scorer(boost, collectionStatistics(terms[0].field()), statistics);
   }
 
   private Weight getWeight(Query query, boolean needsScores) throws IOException {

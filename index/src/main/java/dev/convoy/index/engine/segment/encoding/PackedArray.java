@@ -167,7 +167,7 @@ public record PackedArray(
     private static final int MIN_SCAN_COUNT = 32;
 
     /** So are values with a larger mean distance. */
-    private static final int MAX_SCAN_STEP = 256;
+    private static final int MAX_SCAN_STEP = 16;
 
     /** This many single reads of a block cost as much as decoding it. */
     private static final int MIN_MISS_COUNT = 6;
@@ -247,6 +247,36 @@ public record PackedArray(
         }
         copied += length;
       }
+    }
+
+    /** Probes single elements, since a search leaves most of a block unused. */
+    @Override
+    public int findLowerBound(int from, int to, long target) {
+      if (scale != null || from >>> BLOCK_SHIFT == decodedBlock) {
+        return LongArray.super.findLowerBound(from, to, target);
+      }
+      // The last elements of the blocks that end before the range does.
+      LongArray lastCodes =
+          block -> readCode(headers, data, (block << BLOCK_SHIFT) + BLOCK_SIZE - 1);
+      int block = lastCodes.findLowerBound(from >>> BLOCK_SHIFT, to >>> BLOCK_SHIFT, target);
+      int low = Math.max(from, block << BLOCK_SHIFT);
+      int count = Math.min(to, (block + 1) << BLOCK_SHIFT) - low;
+      if (count <= 0) {
+        return to;
+      }
+      long header = readBase(headers, low);
+      int location = readLocation(headers, low);
+      while (count > 0) {
+        int half = count >>> 1;
+        int indexInBlock = (low + half) & (BLOCK_SIZE - 1);
+        boolean isBelow =
+            computeBase(header, location, indexInBlock)
+                    + readDifference(data, location, indexInBlock)
+                < target;
+        low += isBelow ? half + 1 : 0;
+        count = isBelow ? count - half - 1 : half;
+      }
+      return low;
     }
 
     /** {@code shift} turns an index of {@code target} into one of the block. */

@@ -85,6 +85,9 @@ class PackedArrayTest {
                       assertThat(array.findLastBelow(key, count))
                           .isEqualTo(Math.max(0, belowCount - 1));
                       int from = random.nextInt(count);
+                      int to = random.nextInt(from, count + 1);
+                      assertThat(array.openScanner().findLowerBound(from, to, key))
+                          .isEqualTo(Math.clamp(belowCount, from, to));
                       int[] range = new int[random.nextInt(count - from + 1)];
                       array.copyRange(from, range.length, range);
                       assertThat(range)
