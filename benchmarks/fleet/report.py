@@ -58,7 +58,7 @@ def print_machine_time(recordings: Recordings) -> None:
 
 
 def print_cpu_per_event(recordings: Recordings, events_per_second: float) -> None:
-    regions = list(dict.fromkeys(machine.region for machine in recordings))
+    regions = list(dict.fromkeys(machine.region for machine in recordings if machine.role != "driver"))
     micros: dict[str, Counter[str]] = defaultdict(Counter)
     for machine, recording in recordings.items():
         if machine.role != "driver":

@@ -246,7 +246,7 @@ final class BenchmarkRun {
       if (options.sealInterval > 0
           && laterCount > 0
           && (laterCount - 1) % options.sealInterval == 0) {
-        activeStreams.sealStreams();
+        activeStreams.sealPreloadedStreams();
         sealedEventCount = writes.getAcknowledgedEventCount();
         System.err.println("Sealed " + (generation + 1) + " generations");
       }

@@ -75,6 +75,16 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
         topology.regions().subList(writeRegions.size(), topology.regions().size()), "/_forcemerge");
   }
 
+  /** Tries twice, so that one silent node among hundreds does not discard a long preload. */
+  void sealPreloadedStreams() {
+    try {
+      sealStreams();
+    } catch (IllegalStateException failure) {
+      System.err.println("Sealing again: " + failure.getMessage());
+      sealStreams();
+    }
+  }
+
   private void postToRegions(List<Region> regions, String action) {
     List<CompletableFuture<JsonNode>> responses =
         regions.stream()
