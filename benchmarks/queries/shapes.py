@@ -168,6 +168,30 @@ SHAPES: dict[str, Callable[[Literals], Search]] = {
         "city", 60, {"heaviest": {"top_hits": {"size": 3, "sort": [{"weight_kg": "desc"}, *NEWEST_FIRST]}}})),
     "parcels: weight histogram": lambda v: build_search(
         "parcels", v.day, aggs={"weights": {"histogram": {"field": "weight_kg", "interval": 0.5}}}),
+    "mixed: few values, then time": lambda v: build_search("logs", v.two_days, sort=[{"service": "asc"}, *NEWEST_FIRST]),
+    "mixed: deep page by long": lambda v: build_search(
+        "logs", v.service, sort=[{"bytes": "asc"}, *NEWEST_FIRST], search_after=[10 * v.size, v.start]),
+    "mixed: collapse": lambda v: build_search("logs", v.two_days, sort=NEWEST_FIRST, collapse={"field": "service"}, size=20),
+    "mixed: nearest": lambda v: build_search(
+        "parcels", v.day, sort=[{"_geo_distance": {"location": {"lat": v.city[0], "lon": v.city[1] + v.size / 1e5}}}]),
+    "mixed: two of three": lambda v: build_search("logs", build_filter({"bool": {"minimum_should_match": 2, "should": [
+        v.service, build_range("status", 400, 600), build_range("bytes", v.size, 9 * v.size)]}}), **COUNT_ONLY),
+    "mixed: errors with timeline": lambda v: build_search("logs", {"bool": {"filter": v.two_days, "must_not": {"term": {"status": 200}}}},
+                                                          sort=NEWEST_FIRST, size=100, aggs=build_terms("service", 12)),
+    "mixed: local days": lambda v: build_search("logs", v.host, aggs=nest_aggregation(
+        "days", {"date_histogram": {"field": "@timestamp", "calendar_interval": "day", "time_zone": "Europe/Rome"}},
+        build_metrics("bytes", "stats"))),
+    "mixed: error rate by host": lambda v: build_search("logs", v.two_days, aggs=build_terms(
+        "host", 20, {"errors": {"filter": build_range("status", 400, 600)}}, order={"errors": "desc"}, shard_size=1500)),
+    "mixed: slowest paths": lambda v: build_search(
+        "logs", v.two_days, aggs=build_terms("path", 10, build_metrics("duration", "max"), order=[{"max": "desc"}, {"_key": "asc"}])),
+    "mixed: service > distinct addresses": lambda v: build_search("logs", v.two_days, aggs=build_terms("service", 12, build_distinct("client_ip"))),
+    "mixed: distinct numbers": lambda v: build_search("logs", v.two_days, aggs=build_distinct("bytes")),
+    "mixed: terms of a long": lambda v: build_search("logs", v.two_hours, aggs=build_terms("bytes", 10)),
+    "mixed: three levels": lambda v: build_search(
+        "logs", v.two_days, aggs=build_terms("service", 12, build_terms("status", 7, build_metrics("duration", "avg", "max")))),
+    "mixed: word with facets": lambda v: build_search(
+        "logs", {"match": {"message": v.draw_word(20, 60)}}, size=10, aggs={**build_terms("service", 12), **build_terms("status", 7)}),
 }
 
 

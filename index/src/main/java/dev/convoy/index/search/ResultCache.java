@@ -43,8 +43,8 @@ final class ResultCache {
       PlanKey plan,
       List<String> aliases,
       boolean isBounded,
-      long min,
-      long max) {}
+      long firstMillis,
+      long lastMillis) {}
 
   private ResultCache(SearchPlan plan, SearchCache cache, PlanKey planKey, long keyBytes) {
     this.plan = plan;

@@ -90,6 +90,22 @@ final class RandomSearches {
       return "{'query':%s,'sort':{'user':'%s'},'search_after':['u%d']}"
           .formatted(generateQuery(1), choose("asc", "desc"), drawSkewed(documentCount));
     }
+    if (random.nextInt(10) == 0) {
+      return "{'query':%s,'sort':[{'%s':'%s'},'ratio'],'search_after':[%d,0]}"
+          .formatted(
+              generateQuery(1),
+              choose("status", "sizes", "ratio"),
+              choose("asc", "desc"),
+              100 * random.nextInt(4));
+    }
+    if (random.nextInt(10) == 0) {
+      return "{'query':%s,'sort':{'_geo_distance':{'location':'%d,%d','unit':'km'}}}"
+          .formatted(generateQuery(1), random.nextInt(-90, 91), random.nextInt(-180, 181));
+    }
+    if (random.nextInt(10) == 0) {
+      return "{'query':%s,%s'collapse':{'field':'%s'}}"
+          .formatted(generateQuery(1), generateSort(), choose("kind", "user", "rare", "status"));
+    }
     return "{'query':%s,'size':%s,%s'track_total_hits':%s}"
         .formatted(
             generateQuery(3),
@@ -229,7 +245,7 @@ final class RandomSearches {
             field,
             choose("asc", "desc"),
             choose("", "", "", ",'missing':'_first'", ",'mode':'min'", ",'mode':'max'"),
-            choose("", "", ",{'price':'desc'}"));
+            choose("", "", ",{'price':'desc'}", ",'ratio','kind'", ",'_score'"));
   }
 
   private String generateQuery(int depth) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -179,6 +180,24 @@ abstract class BucketAggregation implements Aggregation {
       List<Map.Entry<Object, Bucket>> entries = new ArrayList<>(bucketsByKey.entrySet());
       entries.sort(order);
       return entries;
+    }
+
+    /** Returns the first {@code maxCount} of {@link #sortEntries}, without sorting the others. */
+    List<Map.Entry<Object, Bucket>> selectEntries(
+        Comparator<Map.Entry<Object, Bucket>> order, int maxCount) {
+      if (bucketsByKey.size() / 2 <= maxCount) {
+        return sortEntries(order).subList(0, Math.min(maxCount, bucketsByKey.size()));
+      }
+      var kept = new PriorityQueue<>(maxCount, order.reversed());
+      for (Map.Entry<Object, Bucket> entry : bucketsByKey.entrySet()) {
+        if (kept.size() < maxCount) {
+          kept.add(entry);
+        } else if (order.compare(entry, kept.element()) < 0) {
+          kept.remove();
+          kept.add(entry);
+        }
+      }
+      return kept.stream().sorted(order).toList();
     }
 
     long sumDocumentCounts() {

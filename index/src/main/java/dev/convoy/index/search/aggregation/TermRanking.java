@@ -68,6 +68,6 @@ final class TermRanking {
 
   List<Map.Entry<Object, Bucket>> selectBuckets(BucketAggregation.Buckets buckets) {
     buckets.bucketsByKey.values().removeIf(bucket -> bucket.getDocumentCount() < minDocumentCount);
-    return buckets.sortEntries(order).subList(0, Math.min(size, buckets.bucketsByKey.size()));
+    return buckets.selectEntries(order, size);
   }
 }

@@ -64,6 +64,18 @@ public final class BatchKeys {
     isCommon = false;
   }
 
+  /**
+   * Returns the array into which the caller writes the key of each of {@code newCount} documents.
+   */
+  long[] resetToOnePerDocument(int newCount) {
+    ownKeys = ArrayUtil.growNoCopy(ownKeys, newCount);
+    keys = ownKeys;
+    rows = null;
+    count = newCount;
+    isCommon = false;
+    return keys;
+  }
+
   /** Starts an empty list for {@link #addKey}. */
   public void clear() {
     keys = ownKeys;

@@ -3,6 +3,7 @@ package dev.convoy.index.search.aggregator;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.search.common.DocumentBatch;
+import java.util.function.LongBinaryOperator;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +13,13 @@ final class BlockBounds {
   private static final int MIN_VALUES_PER_BLOCK = 16;
 
   private final ValueBounds bounds;
+  private final int maxDoc;
   long minimum;
   long maximum;
+  int runEndDoc;
 
-  private BlockBounds(ValueBounds bounds) {
+  private BlockBounds(ValueBounds bounds, int maxDoc) {
+    this.maxDoc = maxDoc;
     this.bounds = bounds;
   }
 
@@ -36,7 +40,29 @@ final class BlockBounds {
             bounds.blockShift(),
             bounds.blockMinimums().openScanner(),
             bounds.blockMaximums().openScanner(),
-            bounds.blockDocumentCounts()));
+            bounds.blockDocumentCounts()),
+        leaf.reader().maxDoc());
+  }
+
+  /**
+   * For descending values, returns the common key of the blocks from that of {@code doc} up to
+   * {@link #runEndDoc}, which it sets. A block without a common key is a run of its own.
+   */
+  long findRun(int doc, LongBinaryOperator findCommonKey) {
+    int last = doc >>> bounds.blockShift();
+    int blockCount = ((maxDoc - 1) >>> bounds.blockShift()) + 1;
+    long first = bounds.getMaximum(last);
+    long key = findCommonKey.applyAsLong(bounds.getMinimum(last), first);
+    int step = key == IntervalKeys.NO_KEY ? 0 : 1;
+    for (boolean grows = true; step > 0; step = grows ? 2 * step : step / 2) {
+      boolean isInRun =
+          step < blockCount - last
+              && findCommonKey.applyAsLong(bounds.getMinimum(last + step), first) == key;
+      last += isInRun ? step : 0;
+      grows &= isInRun;
+    }
+    runEndDoc = (int) Math.min(maxDoc, (last + 1L) << bounds.blockShift());
+    return key;
   }
 
   /** Sets {@link #minimum} and {@link #maximum}. Returns false if the batch is too sparse. */

@@ -4,12 +4,15 @@ import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 
 /**
  * A sum of finite doubles that is rounded once, at the end, so the order of additions is
  * irrelevant. The exact value is {@code high + low + remainder}.
  */
 public final class ExactSum {
+  private static final byte[] ZERO_TEXT = {'0'};
+
   private double high;
   private double low;
 
@@ -63,15 +66,21 @@ public final class ExactSum {
   public void writeTo(ByteWriter output) {
     Values.writeDouble(output, high);
     Values.writeDouble(output, low);
-    output.writeString(remainder.signum() == 0 ? "0" : remainder.toString());
+    output.writeByteArray(
+        remainder.signum() == 0
+            ? ZERO_TEXT
+            : remainder.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   public void mergeFrom(ByteReader input) {
     add(Values.readDouble(input));
     add(Values.readDouble(input));
-    String text = input.readString();
-    if (!text.equals("0")) {
-      remainder = remainder.add(new BigDecimal(text));
+    int length = input.readCount();
+    int start = input.skip(length);
+    if (length != 1 || input.array()[start] != '0') {
+      remainder =
+          remainder.add(
+              new BigDecimal(new String(input.array(), start, length, StandardCharsets.UTF_8)));
     }
   }
 

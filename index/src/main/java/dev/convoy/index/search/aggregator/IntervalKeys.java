@@ -1,9 +1,14 @@
 package dev.convoy.index.search.aggregator;
 
+import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.SearchBudget;
+import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IntsRef;
 
 /** One key per interval of stored values. A batch whose blocks lie in one interval is not read. */
 public abstract class IntervalKeys implements KeySource {
@@ -28,25 +33,75 @@ public abstract class IntervalKeys implements KeySource {
   public final Reader openSegment(LeafReaderContext leaf, SearchBudget budget) {
     ColumnValues column = source.openColumn(leaf, budget);
     BlockBounds bounds = BlockBounds.open(source, leaf);
+    boolean isOrdered =
+        source.field().equals(ColumnSet.TIMESTAMP_FIELD)
+            && ((ColumnLeafReader) leaf.reader()).getColumns().isSortedByTimestamp();
     return new Reader() {
       private double[] scratch = new double[0];
+      private int[] unknownDocs = IntsRef.EMPTY_INTS;
+
+      // The documents below runEndDoc, from the last one that was read, have runKey.
+      private int runEndDoc;
+      private long runKey;
 
       @Override
       public void readKeys(DocumentBatch batch, BatchKeys keys) {
-        long commonKey =
-            bounds != null && bounds.tryLoad(batch)
-                ? findCommonKey(bounds.minimum, bounds.maximum)
-                : NO_KEY;
+        long commonKey = NO_KEY;
+        if (bounds != null && isOrdered) {
+          if (batch.getFirstDoc() >= runEndDoc) {
+            runKey = bounds.findRun(batch.getFirstDoc(), IntervalKeys.this::findCommonKey);
+            runEndDoc = bounds.runEndDoc;
+          }
+          commonKey = batch.getLastDoc() < runEndDoc ? runKey : NO_KEY;
+        } else if (bounds != null && bounds.tryLoad(batch)) {
+          commonKey = findCommonKey(bounds.minimum, bounds.maximum);
+        }
         if (commonKey != NO_KEY) {
           keys.setCommonKey(batch, commonKey);
           return;
         }
+        if (bounds != null && isOrdered && !batch.isRange()) {
+          readOrderedKeys(batch, bounds, keys);
+          return;
+        }
         int valueCount = column.readBatch(batch);
-        scratch = scratch.length < valueCount ? new double[valueCount] : scratch;
-        convertValues(column.getValues(), valueCount, scratch);
+        convertBatch(valueCount);
         keys.setValues(column, valueCount);
         if (!column.isSingleValued()) {
           keys.removeDuplicates();
+        }
+      }
+
+      private void convertBatch(int valueCount) {
+        scratch = scratch.length < valueCount ? new double[valueCount] : scratch;
+        convertValues(column.getValues(), valueCount, scratch);
+      }
+
+      /** Finds how far the key of a document's block reaches, and reads only the blocks between. */
+      private void readOrderedKeys(DocumentBatch batch, BlockBounds blocks, BatchKeys keys) {
+        int[] docs = batch.getDocs();
+        int count = batch.getCount();
+        long[] target = keys.resetToOnePerDocument(count);
+        unknownDocs = ArrayUtil.growNoCopy(unknownDocs, count);
+        int unknownCount = 0;
+        for (int row = 0, end; row < count; row = end) {
+          if (docs[row] >= runEndDoc) {
+            runKey = blocks.findRun(docs[row], IntervalKeys.this::findCommonKey);
+            runEndDoc = blocks.runEndDoc;
+          }
+          end = docs[count - 1] < runEndDoc ? count : row + 1;
+          while (end < count && docs[end] < runEndDoc) {
+            end++;
+          }
+          Arrays.fill(target, row, end, runKey);
+          if (runKey == NO_KEY) {
+            System.arraycopy(docs, row, unknownDocs, unknownCount, end - row);
+            unknownCount += end - row;
+          }
+        }
+        convertBatch(column.readBatch(unknownDocs, unknownCount));
+        for (int row = 0, next = 0; next < unknownCount; row++) {
+          target[row] = target[row] == NO_KEY ? column.getValues()[next++] : target[row];
         }
       }
     };

@@ -1,11 +1,13 @@
 package dev.convoy.index.search.aggregator;
 
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.hit.HitDecorator;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
-import dev.convoy.index.search.hit.HitRanks;
 import dev.convoy.index.search.hit.HitRequest;
+import dev.convoy.index.search.hit.RankLimits;
+import dev.convoy.index.search.hit.RankedCollector;
 import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ByteWriter;
@@ -13,7 +15,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.IntsRef;
-import org.apache.lucene.util.LongsRef;
 
 /** Keeps the best hits of each bucket. A document's rank rejects most without creating a hit. */
 public final class TopHitsAggregator implements Aggregator {
@@ -24,8 +25,7 @@ public final class TopHitsAggregator implements Aggregator {
   private final BucketStates<HitQueue> queues;
   private int[] matchCounts = IntsRef.EMPTY_INTS;
 
-  /** No document of a bucket with this rank or a higher one can enter its queue. */
-  private long[] rejectedRanks = LongsRef.EMPTY_LONGS;
+  private final RankLimits limits = new RankLimits();
 
   /** Creates the aggregators of one request. */
   public record Plan(
@@ -49,34 +49,28 @@ public final class TopHitsAggregator implements Aggregator {
     int previousLength = matchCounts.length;
     if (bucketCount > previousLength) {
       int capacity = Math.max(bucketCount, previousLength + previousLength / 2);
-      budget.reserveBytes((long) (Integer.BYTES + Long.BYTES) * (capacity - previousLength));
+      budget.reserveBytes(
+          (long) (Integer.BYTES + RankLimits.BYTES_PER_QUEUE) * (capacity - previousLength));
       matchCounts = Arrays.copyOf(matchCounts, capacity);
-      rejectedRanks = Arrays.copyOf(rejectedRanks, capacity);
-      Arrays.fill(rejectedRanks, previousLength, capacity, HitRanks.NO_REJECTION);
+      limits.growTo(capacity);
     }
   }
 
   @Override
   public SegmentCollector openSegment(DocumentSet matches) throws IOException {
     LeafReader reader = matches.getLeaf().reader();
-    HitPlan.SegmentCollector hits = plan.hits.openSegment(plan.searcher, reader, matches, budget);
-    HitRanks ranks = hits.getRanks();
-    if (!ranks.isShardWide()) {
-      Arrays.fill(rejectedRanks, HitRanks.NO_REJECTION);
-    }
+    RankedCollector hits =
+        plan.hits.openSegment(plan.searcher, reader, matches, budget).openRanked(limits);
+    // Offering the likeliest hits first lets their ranks refuse the others.
+    boolean reverses = !ColumnValues.isTail(reader) == plan.request.favorsOldDocuments();
+    int windowSize = plan.request.getWindowSize();
     return batch -> {
-      long[] batchRanks = ranks.readRanks(batch);
-      int[] docs = batch.getDocs();
+      int addedCount = 0;
       for (int row = 0; row < batch.getCount(); row++) {
-        int bucket = batch.getBucket(row);
-        if (matchCounts[bucket]++ < plan.request.getWindowSize()) {
-          budget.reserveBytes(HitQueue.HIT_BYTES);
-        }
-        if (batchRanks[row] < rejectedRanks[bucket]
-            && !hits.collect(docs[row], queues.getState(bucket))) {
-          rejectedRanks[bucket] = HitRanks.rejectRank(batchRanks[row], rejectedRanks[bucket]);
-        }
+        addedCount += matchCounts[batch.getBucket(row)]++ < windowSize ? 1 : 0;
       }
+      budget.reserveBytes((long) HitQueue.HIT_BYTES * addedCount);
+      var _ = hits.collectBatch(batch, reverses, queues::getState);
     };
   }
 

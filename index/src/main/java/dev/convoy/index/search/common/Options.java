@@ -49,7 +49,11 @@ public final class Options {
    * @param defaults the JSON text of each option's default
    */
   public static JsonNode removeDefaults(JsonNode node, Map<String, String> defaults) {
-    if (!(node instanceof ObjectNode object) || defaults.keySet().stream().noneMatch(node::has)) {
+    boolean hasDefault = false;
+    for (String key : defaults.keySet()) {
+      hasDefault |= node.has(key);
+    }
+    if (!hasDefault || !(node instanceof ObjectNode object)) {
       return node;
     }
     ObjectNode copy = object.objectNode().setAll(object);

@@ -7,6 +7,7 @@ import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
@@ -184,6 +185,18 @@ public final class HitPlan {
     };
   }
 
+  /** Which comparison kept a document out of a queue. */
+  enum Outcome {
+    AFTER_FIRST_KEY,
+    AFTER_SECOND_KEY,
+    /** Its first key follows that of the queue's hit with the same collapse key. */
+    AFTER_GROUP,
+    /** Its first key precedes that of the previous page's last hit. */
+    BEFORE_PAGE,
+    /** None of these did. */
+    OFFERED
+  }
+
   /** Collects the documents of one segment, in any order. */
   public final class SegmentCollector {
     private final SnapshotSearcher searcher;
@@ -195,13 +208,10 @@ public final class HitPlan {
     private final ColumnSet columns;
     private final LeafReader reader;
     private final SearchBudget budget;
-    private @Nullable HitRanks ranks;
+private @Nullable RankedCollector ranked;
     private @Nullable LongArray seqNoScanner;
 
-    /** The first sort key keeps every document from this rank on out of the queue. */
-    private long rejectedRank = HitRanks.NO_REJECTION;
-
-    private SegmentCollector(
+private SegmentCollector(
         SnapshotSearcher searcher, LeafReader reader, Scores scores, SearchBudget budget)
         throws IOException {
       this.searcher = searcher;
@@ -221,34 +231,51 @@ public final class HitPlan {
       columns.prefetchHits(docs, Math.min(count, queue.getFreeCount() + 1));
     }
 
-    public HitRanks getRanks() {
-      if (ranks == null) {
-        // The maximum score covers every match.
-        ranks = sources.getFirst().openRanks(reader, request.needsScores(), budget);
+    /**
+     * Returns a collector for the queues of {@code limits}, which may come from earlier segments.
+     */
+    public RankedCollector openRanked(RankLimits limits) {
+      limits.startSegment(sources.getFirst().hasShardWideRanks());
+      // Few batches have ties, and opening a column costs as much as a few hits.
+      HitRanks secondRanks =
+          new HitRanks() {
+            private @Nullable HitRanks opened;
+
+            @Override
+            public void readRanks(DocumentBatch batch, long limit, long[] ranks) {
+              opened = opened == null ? openSecondRanks() : opened;
+              opened.readRanks(batch, limit, ranks);
+            }
+          };
+      var collector =
+          new RankedCollector(
+              this,
+              request,
+              scores,
+              sources.getFirst().openRanks(reader, scores, budget),
+              secondRanks,
+              limits);
+      if (collapseField != null && collapseField.type() == FieldType.KEYWORD) {
+        collector.collapseBy(reader, collapseField.columnName(), budget);
       }
-      return ranks;
+      return collector;
     }
 
-    /**
-     * Collects {@code batch}, backward if {@code reverses}. Every call must pass the same queue.
-     */
-    public void collectBatch(DocumentBatch batch, boolean reverses, HitQueue queue)
+    /** Like {@link RankedCollector#collectBatch}. Every call must pass the same queue. */
+    public boolean collectBatch(DocumentBatch batch, boolean reverses, HitQueue queue)
         throws IOException {
-      if (batch.getCount() > MIN_TIE_BATCH_SIZE
+if (batch.getCount() > MIN_TIE_BATCH_SIZE
           && sources.size() == 1
           && firstKey.isDescendingScore()) {
         collectOldestFirst(batch.getDocs(), batch.getCount(), queue);
-        return;
+        return true;
       }
-      long[] batchRanks = getRanks().readRanks(batch);
-      int[] docs = batch.getDocs();
-      int count = batch.getCount();
-      for (int i = 0; i < count; i++) {
-        int row = reverses ? count - 1 - i : i;
-        if (batchRanks[row] < rejectedRank && !collect(docs[row], queue)) {
-          rejectedRank = HitRanks.rejectRank(batchRanks[row], rejectedRank);
-        }
+if (ranked == null) {
+        var limits = new RankLimits();
+        limits.growTo(1);
+        ranked = openRanked(limits);
       }
+      return ranked.collectBatch(batch, reverses, _ -> queue);
     }
 
     /**
@@ -285,25 +312,51 @@ public final class HitPlan {
 
     /** Returns false if the first sort key alone keeps {@code doc} out of {@code queue}. */
     public boolean collect(int doc, HitQueue queue) throws IOException {
+      return offerDocument(doc, queue) != Outcome.AFTER_FIRST_KEY;
+    }
+
+    Outcome offerDocument(int doc, HitQueue queue) throws IOException {
       float score = Float.NaN;
       if (request.needsScores()) {
         score = scores.getScore(doc);
         queue.recordScore(score);
       }
-
       Object firstValue = sortReaders[0].read(doc);
       Hit threshold = queue.getThreshold();
-      if (threshold != null && firstKey.compare(firstValue, threshold.sortValues()[0]) > 0) {
+      int order = threshold == null ? -1 : firstKey.compare(firstValue, threshold.sortValues()[0]);
+      if (order > 0) {
+        return Outcome.AFTER_FIRST_KEY;
+      }
+      if (afterValues.length > 0 && firstKey.compare(firstValue, afterValues[0]) < 0) {
+        return Outcome.BEFORE_PAGE;
+      }
+      Hit hit = readHit(doc, score, firstValue);
+      if (order == 0 && threshold != null && compareSecondKeys(hit, threshold) > 0) {
+        return Outcome.AFTER_SECOND_KEY;
+      }
+      Hit groupHit = collapseField == null ? null : queue.findGroupHit(hit);
+      if (groupHit != null && firstKey.compare(firstValue, groupHit.sortValues()[0]) > 0) {
+        return Outcome.AFTER_GROUP;
+      }
+      if (followsPreviousPage(hit)) {
+        queue.add(hit);
+      }
+      return Outcome.OFFERED;
+    }
 
-        return false;
-      }
-      if (afterValues.length == 0 || firstKey.compare(firstValue, afterValues[0]) >= 0) {
-        Hit hit = readHit(doc, score, firstValue);
-        if (followsPreviousPage(hit)) {
-          queue.add(hit);
-        }
-      }
-      return true;
+    /** The first values are equal. With one key, the sequence number is the second. */
+    private int compareSecondKeys(Hit left, Hit right) {
+      return sources.size() == 1
+          ? request.compare(left, right)
+          : request.sort().get(1).compare(left.sortValues()[1], right.sortValues()[1]);
+    }
+
+    private HitRanks openSecondRanks() {
+      return sources.size() > 1
+          ? sources.get(1).openRanks(reader, scores, budget)
+          : HitRanks.ofColumn(
+              new ColumnValues(reader, ShardSnapshot.SEQ_NO_FIELD, budget),
+              SortKey.create(ShardSnapshot.SEQ_NO_FIELD, false));
     }
 
     private boolean followsPreviousPage(Hit hit) {

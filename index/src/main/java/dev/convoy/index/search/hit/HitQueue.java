@@ -50,6 +50,11 @@ public final class HitQueue {
     return addedCount;
   }
 
+  /** Returns the queued hit with the collapse key of {@code hit}. */
+  @Nullable Hit findGroupHit(Hit hit) {
+    return hitsByCollapseKey.get(getGroupKey(hit));
+  }
+
   public void add(Hit hit) {
     if (threshold != null && request.compare(hit, threshold) >= 0) {
       return;

@@ -1,75 +1,92 @@
 package dev.convoy.index.search.hit;
 
+import dev.convoy.index.document.GeoPoint;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
+import dev.convoy.index.search.common.Scores;
 import java.util.Arrays;
-import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.LongsRef;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.SloppyMath;
 
 /**
- * Reads a long per document that orders documents as their first sort key does, and is far cheaper
- * than the key's value. Once the key keeps a document out of a queue, so it does with every
- * document of an equal or higher rank.
+ * Reads a long per document that is far cheaper than the value of a sort key. Equal ranks mean
+ * equal values, and a document with a higher rank never has an earlier value.
  */
-public final class HitRanks {
-  /** The rejected rank before any rejection. Every rank is below it. */
-  public static final long NO_REJECTION = Long.MAX_VALUE;
+@FunctionalInterface
+interface HitRanks {
+  /** Every rank is below this. */
+  long NO_LIMIT = Long.MAX_VALUE;
 
-  /** The rank of a document that says nothing about others, and is never rejected by its rank. */
-  private static final long NO_RANK = Long.MIN_VALUE;
+  /** The rank of a document that says nothing about others. */
+  long NO_RANK = Long.MIN_VALUE;
 
-  private static final long LAST_RANK = NO_REJECTION - 1;
+  long LAST_RANK = NO_LIMIT - 1;
 
-  private final @Nullable ColumnValues column;
-  private final SortKey key;
-  private final boolean isShardWide;
-  private long[] ranks = LongsRef.EMPTY_LONGS;
+  /** No meridian is shorter per degree, with a margin for the error of computed distances. */
+  double MIN_METERS_PER_DEGREE = 111_000;
 
-  /** {@code column} is null if no document has a rank. */
-  HitRanks(@Nullable ColumnValues column, SortKey key, boolean isShardWide) {
-    this.column = column;
-    this.key = key;
-    this.isShardWide = isShardWide;
-  }
+  HitRanks NONE = (batch, _, ranks) -> Arrays.fill(ranks, 0, batch.getCount(), NO_RANK);
 
-  /** Returns the rejected rank after the first key has kept out a document of {@code rank}. */
-  public static long rejectRank(long rank, long rejectedRank) {
-    return rank == NO_RANK ? rejectedRank : rank;
-  }
+  /** Writes each document's rank. For one from {@code limit} on it may write {@code limit}. */
+  void readRanks(DocumentBatch batch, long limit, long[] ranks);
 
-  /** Returns whether ranks of different segments are comparable. */
-  public boolean isShardWide() {
-    return isShardWide;
-  }
-
-  /** The result is valid until the next call. */
-  public long[] readRanks(DocumentBatch batch) {
-    int count = batch.getCount();
-    long[] target = ArrayUtil.growNoCopy(ranks, count);
-    ranks = target;
-    if (column == null) {
-      Arrays.fill(target, 0, count, NO_RANK);
-      return target;
-    }
-    int valueCount = column.readBatch(batch);
-    long[] values = column.getValues();
+  /** Ranks stored numbers, or the term ids of a segment. */
+  static HitRanks ofColumn(ColumnValues column, SortKey key) {
     long inversion = key.descending() ? -1 : 0;
-    if (column.hasOneValuePerDocument()) {
-      for (int i = 0; i < count; i++) {
-        target[i] = toRank(values[i] ^ inversion);
+    return (batch, _, ranks) -> {
+      int valueCount = column.readBatch(batch);
+      long[] values = column.getValues();
+      if (column.hasOneValuePerDocument()) {
+        for (int i = 0; i < valueCount; i++) {
+          ranks[i] = toRank(values[i] ^ inversion);
+        }
+        return;
       }
-      return target;
-    }
-    Arrays.fill(target, 0, count, key.missing().equals(SortKey.LAST) ? LAST_RANK : NO_RANK);
-    int[] rows = column.getRows();
-    // A document's values ascend, and the last assignment counts.
-    boolean takesLargest = key.mode() == SortKey.Mode.MAX;
-    for (int i = 0; i < valueCount; i++) {
-      int index = takesLargest ? i : valueCount - 1 - i;
-      target[rows[index]] = toRank(values[index] ^ inversion);
-    }
-    return target;
+      Arrays.fill(
+          ranks, 0, batch.getCount(), key.missing().equals(SortKey.LAST) ? LAST_RANK : NO_RANK);
+      int[] rows = column.getRows();
+      // A document's values ascend, and the last assignment counts.
+      boolean takesLargest = key.mode() == SortKey.Mode.MAX;
+      for (int i = 0; i < valueCount; i++) {
+        int index = takesLargest ? i : valueCount - 1 - i;
+        ranks[rows[index]] = toRank(values[index] ^ inversion);
+      }
+    };
+  }
+
+  static HitRanks ofScores(Scores scores, SortKey key) {
+    return (batch, _, ranks) -> {
+      int[] docs = batch.getDocs();
+      for (int i = 0; i < batch.getCount(); i++) {
+        long rank = NumericUtils.floatToSortableInt(scores.getScore(docs[i]));
+        ranks[i] = key.descending() ? ~rank : rank;
+      }
+    };
+  }
+
+  /** Ranks single points by ascending distance. Most are too far by their latitude alone. */
+  static HitRanks ofDistances(ColumnValues column, GeoPoint origin) {
+    return (batch, limit, ranks) -> {
+      double limitDegrees =
+          limit >= LAST_RANK ? 360 : (Double.longBitsToDouble(limit) + 1) / MIN_METERS_PER_DEGREE;
+      int valueCount = column.readBatch(batch);
+      long[] points = column.getValues();
+      int[] rows = column.getRows();
+      Arrays.fill(ranks, 0, batch.getCount(), LAST_RANK);
+      for (int i = 0; i < valueCount; i++) {
+        double latitude = GeoEncodingUtils.decodeLatitude((int) (points[i] >> Integer.SIZE));
+        ranks[rows[i]] =
+            Math.abs(latitude - origin.latitude()) > limitDegrees
+                ? limit
+                : Double.doubleToRawLongBits(
+                    SloppyMath.haversinMeters(
+                        origin.latitude(),
+                        origin.longitude(),
+                        latitude,
+                        GeoEncodingUtils.decodeLongitude((int) points[i])));
+      }
+    };
   }
 
   /** The highest longs are reserved, so values there get no rank. */
