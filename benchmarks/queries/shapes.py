@@ -172,8 +172,10 @@ SHAPES: dict[str, Callable[[Literals], Search]] = {
     "mixed: deep page by long": lambda v: build_search(
         "logs", v.service, sort=[{"bytes": "asc"}, *NEWEST_FIRST], search_after=[10 * v.size, v.start]),
     "mixed: collapse": lambda v: build_search("logs", v.two_days, sort=NEWEST_FIRST, collapse={"field": "service"}, size=20),
+    # With a bare range query and a limited count, OpenSearch 3.5 sorts only its first matches by distance.
     "mixed: nearest": lambda v: build_search(
-        "parcels", v.day, sort=[{"_geo_distance": {"location": {"lat": v.city[0], "lon": v.city[1] + v.size / 1e5}}}]),
+        "parcels", build_filter(v.day), track_total_hits=True,
+        sort=[{"_geo_distance": {"location": {"lat": v.city[0], "lon": v.city[1] + v.size / 1e5}}}]),
     "mixed: two of three": lambda v: build_search("logs", build_filter({"bool": {"minimum_should_match": 2, "should": [
         v.service, build_range("status", 400, 600), build_range("bytes", v.size, 9 * v.size)]}}), **COUNT_ONLY),
     "mixed: errors with timeline": lambda v: build_search("logs", {"bool": {"filter": v.two_days, "must_not": {"term": {"status": 200}}}},

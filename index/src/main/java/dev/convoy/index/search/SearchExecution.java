@@ -10,6 +10,8 @@ import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.index.search.common.Slices;
 import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitQueue;
+import dev.convoy.index.search.hit.HitRequest;
+import dev.convoy.index.search.hit.SortKey;
 import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ConvoyException;
@@ -23,8 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +36,11 @@ import org.jspecify.annotations.Nullable;
  * passing the newest shard first lets older ones be skipped. Not thread-safe.
  */
 public final class SearchExecution {
-  /** Fewer documents are aggregated before another thread has started. */
-  private static final int MIN_SLICE_DOCUMENT_COUNT = 1 << 15;
+  /** A search that is done with its shards by then starts no other thread. */
+  private static final long SERIAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+  /** Each slice has its own queue, which is only worth merging if it is small. */
+  private static final int MAX_SLICED_WINDOW_SIZE = 1_000;
 
   private final SearchRequest request;
   private final SearchBudget budget;
@@ -57,6 +64,11 @@ public final class SearchExecution {
     final SearchPlan plan;
     final @Nullable ResultCache cache;
     @Nullable ShardResult result;
+
+    /** Whether a slice has collected the hits, and whether any entered its queue. */
+    boolean isCollected;
+
+    boolean hasHits;
 
     ShardTask(
         ShardSnapshot snapshot, ShardLayout layout, SearchPlan plan, @Nullable ResultCache cache) {
@@ -87,7 +99,7 @@ public final class SearchExecution {
   }
 
   /**
-   * Like {@link #searchShard} for each of {@code batch}, whose aggregations may use idle cores.
+   * Like {@link #searchShard} for each of {@code batch}, on idle cores too if none can be skipped.
    *
    * @param totalCount the number of shards in all batches, by which the heap is projected
    */
@@ -103,15 +115,28 @@ public final class SearchExecution {
         finishShard(task, totalCount);
       }
     }
-    if (tasks.size() > 1) {
-      aggregateShards(tasks, totalCount);
+    long serialEndNanos = System.nanoTime() + SERIAL_NANOS;
+    int serialCount = 0;
+    for (;
+        serialCount < tasks.size() && (serialCount == 0 || System.nanoTime() < serialEndNanos);
+        serialCount++) {
+      finishShard(tasks.get(serialCount), totalCount);
     }
-    tasks.forEach(task -> finishShard(task, totalCount));
+    List<ShardTask> remaining = tasks.subList(serialCount, tasks.size());
+    if (remaining.size() > 1 && request.hits().getWindowSize() <= MAX_SLICED_WINDOW_SIZE) {
+      searchInSlices(remaining, totalCount);
+    }
+    remaining.forEach(task -> finishShard(task, totalCount));
   }
 
-  /** Returns whether {@link #trySkipShard} skips no shard. */
+  /** Returns whether the search reads every shard that has a match, whatever the others hold. */
   public boolean needsAllShards() {
-    return !request.aggregations().isEmpty();
+    HitRequest hits = request.hits();
+    SortKey first = hits.sort().getFirst();
+    return !request.aggregations().isEmpty()
+        || (hits.size() == 0
+            ? request.countLimit() == Long.MAX_VALUE
+            : !(first.descending() && first.field().equals(Mapping.TIMESTAMP_FIELD)));
   }
 
   /**
@@ -129,7 +154,8 @@ public final class SearchExecution {
    * @param shardMatchCount negative if it is unknown
    */
   public boolean trySkipShard(IndexInfo index, long maxTimestamp, int shardMatchCount) {
-    if (needsAllShards() || (shardMatchCount < 0 && matchCount <= request.countLimit())) {
+    if (!request.aggregations().isEmpty()
+        || (shardMatchCount < 0 && matchCount <= request.countLimit())) {
       return false;
     }
     SearchPlan plan =
@@ -180,7 +206,7 @@ public final class SearchExecution {
       budget.abortTrial();
     }
     ResultCache cache =
-        needsAllShards()
+        !request.aggregations().isEmpty()
             ? resultCaches
                 .computeIfAbsent(
                     layout.mapping(),
@@ -194,31 +220,48 @@ public final class SearchExecution {
     return task;
   }
 
-  /**
-   * Aggregates the shards that need no hits, or whose hits a second search finds at little cost.
-   */
-  private void aggregateShards(List<ShardTask> tasks, int totalCount) {
+  /** Sets the results of {@code tasks}, and collects their hits unless few shards will have any. */
+  private void searchInSlices(List<ShardTask> tasks, int totalCount) {
     List<ShardTask> selected =
         tasks.stream()
-            .filter(
-                task ->
-                    task.result == null
-                        && task.plan.rejection() == null
-                        && (request.hits().size() == 0 || task.plan.canSkipHits()))
+            .filter(task -> task.result == null && task.plan.rejection() == null)
             .toList();
-    long documentCount = selected.stream().mapToLong(task -> task.layout.countDocuments()).sum();
-    Slices.Slice slice =
-        part ->
-            selected.get(part).result =
-                runSearch(selected.get(part), ShardSearch.Goal.MATCHES, 0, totalCount);
+    long countLimit = request.countLimit() - matchCount;
+    TopHits hitsSoFar = queue.toTopHits();
+    var sliceMatchCount = new AtomicLong();
+    class Slice implements Slices.Slice {
+      final HitQueue sliceQueue;
+
+      Slice(HitQueue sliceQueue) {
+        this.sliceQueue = sliceQueue;
+      }
+
+      @Override
+      public void runPart(int part) {
+        ShardTask task = selected.get(part);
+        long countBefore = sliceQueue.getAddedCount();
+        task.isCollected = !task.plan.canSkipHits();
+        ShardSearch.Goal goal = task.isCollected ? ShardSearch.Goal.BOTH : ShardSearch.Goal.MATCHES;
+        ShardResult result =
+            runSearch(task, goal, sliceQueue, countLimit - sliceMatchCount.get(), totalCount);
+        sliceMatchCount.addAndGet(result.matchCount());
+        task.result = result;
+        task.hasHits = sliceQueue.getAddedCount() > countBefore;
+      }
+    }
+    Supplier<Slice> slices =
+        () -> {
+          budget.reserveBytes((long) HitQueue.HIT_BYTES * request.hits().getWindowSize());
+          var slice = new Slice(new HitQueue(request.hits()));
+          slice.sliceQueue.addAll(hitsSoFar);
+          return slice;
+        };
     try {
-      var _ =
+      for (Slice slice :
           Slices.runParts(
-              selected.size(),
-              (int) Math.min(selected.size(), documentCount / MIN_SLICE_DOCUMENT_COUNT),
-              slice,
-              () -> slice,
-              budget.getIdleCores());
+              selected.size(), selected.size(), new Slice(queue), slices, budget.getIdleCores())) {
+        queue.addAll(slice.sliceQueue.toTopHits());
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -234,17 +277,18 @@ public final class SearchExecution {
           runSearch(
               task,
               ShardSearch.Goal.BOTH,
+              queue,
               rejection == null ? request.countLimit() - matchCount : 0,
               totalCount);
-    } else if (request.hits().size() > 0 && result.matchCount() > 0) {
-      var _ = runSearch(task, ShardSearch.Goal.HITS, -1, totalCount);
+    } else if (!task.isCollected && request.hits().size() > 0 && result.matchCount() > 0) {
+      var _ = runSearch(task, ShardSearch.Goal.HITS, queue, -1, totalCount);
     }
     String indexName = task.layout.index().getName();
     if (rejection != null && result.matchCount() > 0) {
       throw rejection.withReason("in index [%s], %s".formatted(indexName, rejection.getReason()));
     }
     matchCount += result.matchCount();
-    if (queue.getAddedCount() > countBefore) {
+    if (task.hasHits || queue.getAddedCount() > countBefore) {
       shards.put(
           new ShardName(indexName, task.snapshot.getShardId().shard()),
           new SearchedShard(task.snapshot, task.plan));
@@ -255,14 +299,15 @@ public final class SearchExecution {
     }
   }
 
-  /** With the goal {@code MATCHES}, several threads may call this at once. */
+  /** Threads with different queues may call this at once. */
   private ShardResult runSearch(
-      ShardTask task, ShardSearch.Goal goal, long countLimit, int totalCount) {
+      ShardTask task, ShardSearch.Goal goal, HitQueue target, long countLimit, int totalCount) {
     ShardId shardId = task.snapshot.getShardId();
     ShardResult result;
     // The shard's buckets are garbage once they are serialized.
     try (SearchBudget shardBudget = budget.createChild()) {
-      var search = new ShardSearch(task.plan, task.snapshot, task.layout, goal, queue, shardBudget);
+      var search =
+          new ShardSearch(task.plan, task.snapshot, task.layout, goal, target, shardBudget);
       result =
           ColumnAccount.runSearch(
               shardBudget::reserveBytes,
@@ -270,7 +315,7 @@ public final class SearchExecution {
                   ShardReadException.attributeFailure(
                       shardId, () -> search.searchSegments(countLimit)));
     }
-    if (goal != ShardSearch.Goal.HITS && needsAllShards()) {
+    if (goal != ShardSearch.Goal.HITS && !request.aggregations().isEmpty()) {
       reserveResult(result, totalCount);
       if (task.cache != null) {
         task.cache.putResult(shardId, task.layout, result);

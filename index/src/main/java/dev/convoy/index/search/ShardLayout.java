@@ -62,10 +62,6 @@ record ShardLayout(
     return layout;
   }
 
-  long countDocuments() {
-    return newestFirst.stream().mapToLong(segment -> segment.leaf.reader().maxDoc()).sum();
-  }
-
   /**
    * Either the catalog or the shard's history can be ahead. After a region failover they can also
    * define a field differently, and its column then has the logged type.

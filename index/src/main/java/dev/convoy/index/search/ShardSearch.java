@@ -411,10 +411,10 @@ final class ShardSearch {
     // A sorted segment is newest first and a memory tail oldest first. In the wrong direction,
     // every document would enter the queue.
     boolean reverses = isSorted == request.hits().favorsOldDocuments();
-    if (!isInHitOrder) {
+    // With collapsed hits, the queue may never fill.
+    if (!isInHitOrder || request.hits().collapseField() != null) {
       batch.setDocuments(docs, count);
-      hits.collectBatch(batch, reverses, queue);
-      return true;
+      return hits.collectBatch(batch, reverses, queue) || !isInHitOrder;
     }
     for (int i = 0; i < count; i++) {
       if (!hits.collect(docs[i], queue)) {

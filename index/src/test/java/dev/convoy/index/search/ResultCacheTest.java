@@ -29,7 +29,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Shards reuse their aggregations only while the answer is the same. */
+/**
+ * Shards reuse their aggregations only while the answer is the same, and slices of shards change
+ * none.
+ */
 final class ResultCacheTest {
   private static final long START_MILLIS = 1_000_000_000_000L;
   private static final int GENERATION_COUNT = 4;
@@ -131,6 +134,20 @@ final class ResultCacheTest {
               "'size':0,'aggs':{'h':{'top_hits':{}}}")) {
         assertCacheChangesNothing("{'query':%s,%s}".formatted(query, output));
       }
+    }
+  }
+
+  @Test
+  void slicesOfShardsFindTheSameHits() throws IOException {
+    for (String output :
+        List.of(
+            "'sort':[{'count':'desc'},'tag'],'size':30",
+            "'sort':{'count':'asc'},'from':50,'track_total_hits':15000",
+            "'sort':'@timestamp','collapse':{'field':'tag'}",
+            "'sort':{'_doc':'desc'},'track_total_hits':true",
+            "'size':0,'track_total_hits':true")) {
+      assertCacheChangesNothing("{'query':{'wildcard':{'tag':'*3'}},%s}".formatted(output));
+      assertCacheChangesNothing("{'query':{'range':{'count':{'gt':2}}},%s}".formatted(output));
     }
   }
 

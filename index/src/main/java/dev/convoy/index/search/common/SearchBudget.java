@@ -82,8 +82,9 @@ public final class SearchBudget implements AutoCloseable {
     return resources.cache();
   }
 
+  /** A trial runs on an I/O thread, which must not wait for other threads. */
   public IdleCores getIdleCores() {
-    return resources.idleCores();
+    return Thread.currentThread().equals(trialThread) ? IdleCores.NONE : resources.idleCores();
   }
 
   /** Returns the heap that all searches of the node share. */

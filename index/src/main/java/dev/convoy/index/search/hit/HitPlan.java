@@ -208,10 +208,10 @@ public final class HitPlan {
     private final ColumnSet columns;
     private final LeafReader reader;
     private final SearchBudget budget;
-private @Nullable RankedCollector ranked;
+    private @Nullable RankedCollector ranked;
     private @Nullable LongArray seqNoScanner;
 
-private SegmentCollector(
+    private SegmentCollector(
         SnapshotSearcher searcher, LeafReader reader, Scores scores, SearchBudget budget)
         throws IOException {
       this.searcher = searcher;
@@ -264,13 +264,13 @@ private SegmentCollector(
     /** Like {@link RankedCollector#collectBatch}. Every call must pass the same queue. */
     public boolean collectBatch(DocumentBatch batch, boolean reverses, HitQueue queue)
         throws IOException {
-if (batch.getCount() > MIN_TIE_BATCH_SIZE
+      if (batch.getCount() > MIN_TIE_BATCH_SIZE
           && sources.size() == 1
           && firstKey.isDescendingScore()) {
         collectOldestFirst(batch.getDocs(), batch.getCount(), queue);
         return true;
       }
-if (ranked == null) {
+      if (ranked == null) {
         var limits = new RankLimits();
         limits.growTo(1);
         ranked = openRanked(limits);

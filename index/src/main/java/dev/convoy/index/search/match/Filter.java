@@ -24,6 +24,19 @@ sealed interface Filter {
     return List.of();
   }
 
+  /** Returns the clauses of the children that may match in {@code range}. */
+  default List<SegmentClause> openChildren(SnapshotSearcher searcher, SegmentRange range)
+      throws IOException {
+    List<SegmentClause> clauses = new ArrayList<>();
+    for (Filter child : listChildren()) {
+      SegmentClause clause = child.open(searcher, range);
+      if (clause != null) {
+        clauses.add(clause);
+      }
+    }
+    return clauses;
+  }
+
   /** All of {@code children}. */
   record And(List<Filter> children) implements Filter {
     @Override
@@ -62,17 +75,26 @@ sealed interface Filter {
     @Override
     public @Nullable SegmentClause open(SnapshotSearcher searcher, SegmentRange range)
         throws IOException {
-      List<SegmentClause> clauses = new ArrayList<>(children.size());
-      for (Filter child : children) {
-        SegmentClause clause = child.open(searcher, range);
-        if (clause != null) {
-          clauses.add(clause);
-        }
-      }
+      List<SegmentClause> clauses = openChildren(searcher, range);
       if (clauses.size() < 2) {
         return clauses.isEmpty() ? null : clauses.getFirst();
       }
       return new DisjunctionClause(clauses, range);
+    }
+
+    @Override
+    public List<Filter> listChildren() {
+      return children;
+    }
+  }
+
+  /** At least {@code minCount} of {@code children}, which is at least 2. */
+  record AtLeast(int minCount, List<Filter> children) implements Filter {
+    @Override
+    public @Nullable SegmentClause open(SnapshotSearcher searcher, SegmentRange range)
+        throws IOException {
+      List<SegmentClause> clauses = openChildren(searcher, range);
+      return clauses.size() < minCount ? null : new ThresholdClause(clauses, minCount, range);
     }
 
     @Override

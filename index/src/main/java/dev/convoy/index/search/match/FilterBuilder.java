@@ -47,7 +47,7 @@ final class FilterBuilder {
       case MatchNoDocsQuery _ -> new Filter.Or(List.of());
       case ConstantScoreQuery constant -> convertQuery(constant.getQuery());
       case BoostQuery boosted -> convertQuery(boosted.getQuery());
-      case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> convertBoolean(bool);
+      case BooleanQuery bool -> convertBoolean(bool);
       case DisjunctionMaxQuery alternatives ->
           createDisjunction(alternatives.getDisjuncts().stream().map(this::convertQuery).toList());
       default -> {
@@ -83,8 +83,10 @@ final class FilterBuilder {
       (clause.isRequired() ? required : clause.isProhibited() ? excluded : optional)
           .add(convertQuery(clause.query()));
     }
-    // Otherwise the optional clauses affect only the score.
-    if (required.isEmpty() || bool.getMinimumNumberShouldMatch() == 1) {
+    // Beside required clauses, optional ones without a minimum affect only the score.
+    if (bool.getMinimumNumberShouldMatch() > 1) {
+      required.add(new Filter.AtLeast(bool.getMinimumNumberShouldMatch(), optional));
+    } else if (required.isEmpty() || bool.getMinimumNumberShouldMatch() == 1) {
       required.add(createDisjunction(optional));
     }
     if (!excluded.isEmpty()) {

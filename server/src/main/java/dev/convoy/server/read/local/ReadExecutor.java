@@ -41,7 +41,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
   private final ThreadLocal<InlineCredit> inlineCredit = ThreadLocal.withInitial(InlineCredit::new);
   private final CoarseTimer coarseTimer =
       new CoarseTimer(
-          NodeExecutors.createThreadFactory("search-timer"), this::execute, Duration.ofSeconds(2));
+          NodeExecutors.createThreadFactory("search-timer"), this, Duration.ofSeconds(2));
   private final Semaphore permits = new Semaphore(MAX_ACTIVE_READS);
 
   private final ForkJoinPool pool;
