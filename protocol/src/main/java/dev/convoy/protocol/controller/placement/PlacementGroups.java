@@ -113,7 +113,8 @@ public final class PlacementGroups {
   }
 
   public int getSetCount(int group) {
-    return Math.clamp(transaction.getTopology().getDataNodes().size(), 1, setCounts[group]);
+    return Math.clamp(
+        transaction.getTopology().getDataNodes().size(), 1, Math.max(2, setCounts[group]));
   }
 
   /**
