@@ -113,8 +113,7 @@ public final class PlacementGroups {
   }
 
   public int getSetCount(int group) {
-    return Math.clamp(
-        transaction.getTopology().getDataNodes().size(), 1, Math.max(2, setCounts[group]));
+    return Math.clamp(transaction.getTopology().getDataNodes().size(), 1, setCounts[group]);
   }
 
   /**
