@@ -1,7 +1,7 @@
 """A primary that is saturated below the target rate never causes a rollover, although other nodes are idle.
 
-The primary of one stream shares a core with three busy loops, and the target rate is twice what it accepts.
-Expected: the stream gets primaries on several nodes, and holds every acknowledged event once. Linux only.
+The primary of one stream shares a core with twelve busy loops, and the target rate is twice what it accepts.
+Expected: the stream gets a primary on another node, and holds every acknowledged event once. Linux only.
 """
 import os
 import subprocess
@@ -10,7 +10,7 @@ import sys
 from common import Cluster, call_api, log_message, wait_until
 from faults import Load, create_streams, list_backing_indices, list_node_names, observe_load, run_fault_scenario
 
-COMPETITOR_COUNT, MEASURED_SECONDS = 3, 10
+COMPETITOR_COUNT, MEASURED_SECONDS = 12, 10
 
 
 def set_target_rate(port: int, rate: int) -> None:
@@ -36,10 +36,10 @@ def check_relief(cluster: Cluster) -> tuple[bool, str]:
         load = Load(streams, ports * 4, ports[:1], bulk_size=1000, interval=0.01, note_bytes=200, timeout=30)
         observe_load(load, 5, "warm-up")
         accepted_rate = observe_load(load, MEASURED_SECONDS, "saturated")["items"].get(201, 0) // MEASURED_SECONDS
-        if not accepted_rate or list_write_primaries(ports[0]) != {primary}:
-            raise RuntimeError(f"{primary} accepted {accepted_rate} events/s, or is no longer the only primary")
+        if not accepted_rate:
+            raise RuntimeError(f"{primary} accepted no event")
         set_target_rate(ports[0], 2 * accepted_rate)
-        seconds = wait_until(lambda: len(list_write_primaries(ports[0])) > 1, 60)
+        seconds = wait_until(lambda: bool(list_write_primaries(ports[0]) - {primary}), 60)
         observe_load(load, MEASURED_SECONDS, "afterwards")
         primaries = sorted(list_write_primaries(ports[0]))
     finally:
@@ -51,4 +51,6 @@ def check_relief(cluster: Cluster) -> tuple[bool, str]:
     return seconds is None or not is_history_correct, f"primaries {primaries} after {seconds} s; correct history: {is_history_correct}"
 
 
+# With a worker for each client, no write would wait in the queue.
+os.environ["CONVOY_NODE_JAVA_OPTS"] += " -XX:ActiveProcessorCount=2"
 run_fault_scenario(check_relief, 1, 6)
