@@ -29,7 +29,7 @@ because the node's own threads cause most of it on two cores. An arithmetic mean
 
 ## Choices
 
-- A throttled node gets one round to hand over, and then the controller starts elections. A handover has three steps that each wait for the node to run.
+- The controller replaces the primaries of a throttled node by elections. A handover has three steps that each wait for the node to run. With one round allowed for it, a throttled Raft leader kept its primaries for 13 s.
 - A node with steal or slow commits keeps the primaries of rolled-over generations. After a week it has about 350, which take almost no writes.
 - Only a throttled node makes health yellow. With 5% of the machines slow, a large cluster would otherwise never be green, and a rolling restart waits for that.
 

@@ -46,9 +46,6 @@ public final class ImpairmentDetector {
   /** The rounds that a node without progress gets for its handovers. */
   static final int HANDOVER_ROUNDS = 5;
 
-  /** Each step of a handover waits for a throttled node to run, so an election is faster. */
-  private static final int THROTTLED_HANDOVER_ROUNDS = 1;
-
   /** An address is itself at fault if more nodes miss it, and more than a tenth of them. */
   private static final int MAX_UNRELATED_FAILURES = 2;
 
@@ -302,12 +299,13 @@ public final class ImpairmentDetector {
     }
     boolean lacksProgress =
         symptom == Impairment.ISOLATED
-            || symptom == Impairment.THROTTLED
             || (symptom == Impairment.SLOW_LOG
                 && survey.getLogWaitMillis() >= HUNG_LOG_WAIT_MILLIS);
     history.roundsWithoutProgress = lacksProgress ? history.roundsWithoutProgress + 1 : 0;
-    if (history.roundsWithoutProgress
-        > (symptom == Impairment.THROTTLED ? THROTTLED_HANDOVER_ROUNDS : HANDOVER_ROUNDS)) {
+    // Each step of a handover waits for a throttled node to run, so an election is faster.
+    if (history.roundsWithoutProgress > HANDOVER_ROUNDS
+        || (symptom == Impairment.THROTTLED
+            && transaction.getCounts().getPrimaryCount(node.getName()) > 0)) {
       history.roundsWithoutProgress = 0;
       replacePrimaries(transaction, node.getName());
     }

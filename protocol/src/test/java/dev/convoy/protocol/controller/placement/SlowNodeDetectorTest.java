@@ -33,7 +33,7 @@ class SlowNodeDetectorTest {
   @Test
   void throttledNodeLosesItsPrimariesWithoutItsCooperation() {
     primariesHandOver = false;
-    runRounds(4, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 950 : 0));
+    runRounds(3, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 950 : 0));
 
     assertThat(listImpairments()).isEqualTo(Map.of(slowNode, Impairment.THROTTLED));
     assertThat(listWritePrimaries()).doesNotContain(slowNode);
