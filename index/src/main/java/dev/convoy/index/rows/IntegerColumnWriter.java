@@ -48,6 +48,11 @@ public final class IntegerColumnWriter {
     best.writeTo(output, writtenBitmaps);
   }
 
+  /** Writes the encoding that is fastest to decode. */
+  public static void writePacked(long[] values, BitWriter output) {
+    IntegerEncoding.Packed.of(values).writeTo(output, List.of());
+  }
+
   /** A column with its best encoding without runs, and its runs of equal values. */
   public static final class PreparedColumn {
     private final long[] values;

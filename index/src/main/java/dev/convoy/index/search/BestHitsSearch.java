@@ -142,6 +142,9 @@ record BestHitsSearch(
         new RankSlices(
             order, findRanks(order, isByTime), request.sort().getFirst().descending(), limits);
     slices.skipWhile(value -> !bounds.mayFollowPreviousPage(value));
+    if (queue.getThreshold() != null) {
+      slices.dropUnneeded(value -> bounds.mayEnterQueue(value, queue));
+    }
     return tryCollectSlices(
         column,
         slices,

@@ -11,7 +11,7 @@ final class RankSlices {
   private static final int GROWTH_FACTOR = 4;
 
   private final ValueOrder order;
-  private final Ranks ranks;
+  private Ranks ranks;
   private final boolean isDescending;
   private final long maxSize;
   private long sliceSize;
@@ -39,6 +39,25 @@ final class RankSlices {
         offset = middle + 1;
       } else {
         high = middle;
+      }
+    }
+  }
+
+  /**
+   * Drops most of the later values for which {@code isNeeded} fails. It must hold for a prefix of
+   * the values, and for no others.
+   */
+  void dropUnneeded(LongPredicate isNeeded) {
+    for (long size = MIN_SLICE_SIZE;
+        size < Math.min(sliceSize, ranks.getCount() - offset);
+        size *= GROWTH_FACTOR) {
+      int end = offset + (int) size;
+      if (!isNeeded.test(getValue(end))) {
+        ranks =
+            isDescending
+                ? new Ranks(ranks.to() - end, ranks.to())
+                : new Ranks(ranks.from(), ranks.from() + end);
+        return;
       }
     }
   }

@@ -37,6 +37,8 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JacksonException;
 
 /** Fuzzes the record codec, the segment reader and the decoders of messages. */
@@ -48,6 +50,19 @@ final class BinaryFuzzTest {
        "aggs":{"a":{"terms":{"field":"at"},"aggs":{"b":{"top_hits":{"size":1}}}}}}
       """
           .getBytes(UTF_8);
+
+  /** These read value orders, impacts, positions, cells and minimum sequence numbers. */
+  private static final List<byte[]> INDEXED_SEARCHES =
+      Stream.of(
+              "{'query':{'match':{'text':'w0 w1'}}}",
+              "{'query':{'match_phrase':{'text':'w0 w1 w2'}}}",
+              "{'query':{'range':{'n':{'gte':8}}},'sort':{'@timestamp':'desc'}}",
+              "{'query':{'range':{'n':{'gte':3,'lt':6}}},'size':0,'track_total_hits':true}",
+              "{'query':{'range':{'weight':{'gt':100,'lt':900}}},'aggs':{'a':{'max':{'field':'open'}}}}",
+              "{'query':{'geo_bounding_box':{'point':{'top':4,'bottom':2,'left':3,'right':9}}}}",
+              "{'query':{'range':{'@timestamp':{'gte':1800000009000,'lt':1800000012000}}}}")
+          .map(search -> search.replace('\'', '"').getBytes(UTF_8))
+          .toList();
 
   private final Fuzzer fuzzer =
       new Fuzzer(
@@ -108,6 +123,22 @@ final class BinaryFuzzTest {
         true);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void searchIndexesFailCleanlyOrGiveTheSameAnswer(boolean isSealed) throws IOException {
+    fuzzSegment(fuzzer, true, isSealed, true);
+  }
+
+  @Test
+  void malformedSearchIndexesWithValidChecksumsHaveABoundedCost() throws IOException {
+    fuzzSegment(
+        new Fuzzer(
+            error -> !(error instanceof VirtualMachineError), BinaryFuzzTest::mutateSealedBlock),
+        false,
+        true,
+        true);
+  }
+
   /**
    * Mutates one block or the trailer, and recomputes its checksum. The first block holds the rows,
    * which end in a second checksum.
@@ -138,13 +169,30 @@ final class BinaryFuzzTest {
 
   private void fuzzSegment(Fuzzer segmentFuzzer, boolean comparesAnswers, boolean isSealed)
       throws IOException {
-    String expected;
+    fuzzSegment(segmentFuzzer, comparesAnswers, isSealed, false);
+  }
+
+  private static List<String> runSearches(ShardEngine engine, boolean isLarge) throws IOException {
+    List<String> responses = new ArrayList<>();
+    for (byte[] search : isLarge ? INDEXED_SEARCHES : List.of(SEARCH)) {
+      responses.add(FuzzedShard.runSearch(engine, search));
+    }
+    return responses;
+  }
+
+  private void fuzzSegment(
+      Fuzzer segmentFuzzer, boolean comparesAnswers, boolean isSealed, boolean isLarge)
+      throws IOException {
+    List<String> expected;
     try (var shard = FuzzedShard.create(directory)) {
+      if (isLarge) {
+        shard.addManyDocuments();
+      }
       shard.engine().flush();
       if (isSealed) {
         shard.sealDocuments();
       }
-      expected = FuzzedShard.runSearch(shard.engine(), SEARCH);
+      expected = runSearches(shard.engine(), isLarge);
     }
     Path segment;
     try (Stream<Path> files = Files.list(directory)) {
@@ -152,13 +200,13 @@ final class BinaryFuzzTest {
     }
     segmentFuzzer.runDecoder(
         List.of(Files.readAllBytes(segment)),
-        2_000,
+        isLarge ? 300 : 2_000,
         bytes -> {
           // The previous file may still be mapped.
           Files.deleteIfExists(segment);
           Files.write(segment, bytes);
           try (var copy = ShardEngine.open(directory, FuzzedShard.SHARD_ID)) {
-            String actual = FuzzedShard.runSearch(copy, SEARCH);
+            List<String> actual = runSearches(copy, isLarge);
             if (comparesAnswers) {
               assertThat(actual).isEqualTo(expected);
             }

@@ -24,6 +24,7 @@ import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -72,6 +73,33 @@ record FuzzedShard(ShardEngine engine, RecordBatch records) implements AutoClose
     assertThat(prepared.results()).allMatch(WriteResult.Success.class::isInstance);
     engine.apply(prepared.record());
     return new FuzzedShard(engine, prepared.record());
+  }
+
+  /** Adds enough short documents for value orders, indexed postings and shared bitmaps. */
+  void addManyDocuments() throws IOException {
+    var random = new Random(1);
+    List<WriteItem> items =
+        IntStream.range(0, 24_000)
+            .mapToObj(
+                number ->
+                    """
+                    {"@timestamp":%d,"tag":"a%d","n":%d,"text":"w%d w%d w%d"%s}"""
+                        .formatted(
+                            1_800_000_000_000L + number,
+                            number % 2,
+                            random.nextInt(9),
+                            random.nextInt(3),
+                            random.nextInt(3),
+                            random.nextInt(3),
+                            number % 3 > 0
+                                ? ""
+                                : ",\"weight\":%d.5,\"open\":true,\"point\":[%d,%d]"
+                                    .formatted(number, number % 90, number % 7)))
+            .map(source -> createItem(null, source.getBytes(UTF_8)))
+            .toList();
+    var prepared =
+        (ShardWriter.Prepared) engine.openWriter(1, 1).prepare(new RequestId(1, 2), items, INDEX);
+    engine.apply(prepared.record());
   }
 
   void sealDocuments() throws IOException {

@@ -36,6 +36,18 @@ public record BlockArrayWriter(BlockFileWriter output, ByteWriter header) {
     writeArray(values, count, BlockArray.VALUES, 0);
   }
 
+  /**
+   * Like {@link #writeValues}, for a short array that searches decode whole. It is not compressed.
+   */
+  public void writePackedValues(long[] values) throws IOException {
+    Appender appender = openValues();
+    appender.isPacked = true;
+    for (long value : values) {
+      appender.addValue(value);
+    }
+    appender.finishArray();
+  }
+
   /** Writes concatenated ascending lists of values from 0 to {@code limit}, exclusive. */
   public void writeAscendingLists(long[] values, int count, int limit) throws IOException {
     writeArray(values, count, BlockArray.GAPS, limit);
@@ -91,6 +103,7 @@ public record BlockArrayWriter(BlockFileWriter output, ByteWriter header) {
     private BlockList.@Nullable Writer blocks;
 
     private int count;
+    private boolean isPacked;
 
     private Appender(BlockArrayWriter arrays, int encoding, int modulus, boolean isBuffered) {
       this.arrays = arrays;
@@ -135,7 +148,9 @@ public record BlockArrayWriter(BlockFileWriter output, ByteWriter header) {
     private void writeBlock(long[] blockValues) throws IOException {
       firstElements.add(blockValues[0]);
       block.truncate(0);
-      if (encoding == BlockArray.VALUES) {
+      if (isPacked) {
+        IntegerLists.writePackedList(blockValues, block);
+      } else if (encoding == BlockArray.VALUES) {
         IntegerLists.writeList(blockValues, block);
       } else {
         GapBlocks.writeBlock(blockValues, modulus, block);

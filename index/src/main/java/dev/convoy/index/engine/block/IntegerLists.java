@@ -17,10 +17,19 @@ public final class IntegerLists {
     var bits = new BitWriter();
     var writer = new IntegerColumnWriter();
     writer.writeColumn(writer.prepareColumn(values), bits);
-    var bytes = new ByteWriter(values.length + 16);
-    bits.copyTo(bytes);
-    output.writeVarLong(bytes.length());
-    output.writeBytes(bytes.array(), 0, bytes.length());
+    writeBits(bits, output);
+  }
+
+  /** Like {@link #writeList}, in the encoding that is fastest to decode. */
+  static void writePackedList(long[] values, ByteWriter output) {
+    var bits = new BitWriter();
+    IntegerColumnWriter.writePacked(values, bits);
+    writeBits(bits, output);
+  }
+
+  private static void writeBits(BitWriter bits, ByteWriter output) {
+    output.writeVarLong(Math.ceilDiv(bits.getBitCount(), Byte.SIZE));
+    bits.copyTo(output);
   }
 
   /** Returns a thread-safe view of {@code input}'s array, without decoding the values. */

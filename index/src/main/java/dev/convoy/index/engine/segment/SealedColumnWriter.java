@@ -119,7 +119,7 @@ final class SealedColumnWriter {
             : type == ColumnType.KEYWORD || (hasValues && !needsValueIndex(field));
     writeDocumentIndex(field.getName(), isBitmapAllowed);
     if (impacts != null && writesSearchIndexes) {
-      arrays.writeValues(impacts, impacts.length);
+      arrays.writePackedValues(impacts);
     }
     return true;
   }
@@ -163,7 +163,7 @@ final class SealedColumnWriter {
       order.collectField(ShardSnapshot.SEQ_NO_FIELD).loadValues(buffer);
       buffer.sortByDocument(maxDoc);
       long[] minimums = format.computeMinSeqNos(buffer.values);
-      arrays.writeValues(minimums, minimums.length);
+      arrays.writePackedValues(minimums);
     }
     return format != null;
   }

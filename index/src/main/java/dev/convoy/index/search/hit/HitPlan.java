@@ -264,7 +264,8 @@ public final class HitPlan {
     /** Like {@link RankedCollector#collectBatch}. Every call must pass the same queue. */
     public boolean collectBatch(DocumentBatch batch, boolean reverses, HitQueue queue)
         throws IOException {
-      if (batch.getCount() > MIN_TIE_BATCH_SIZE
+      if ((batch.getCount() > MIN_TIE_BATCH_SIZE || queue.getThreshold() != null)
+          && batch.getCount() > 0
           && sources.size() == 1
           && firstKey.isDescendingScore()) {
         collectOldestFirst(batch.getDocs(), batch.getCount(), queue);
@@ -287,7 +288,13 @@ public final class HitPlan {
         seqNoScanner = columns.getSeqNos().openScanner();
       }
       long[] keys = new long[count];
-      seqNoScanner.gather(docs, count, keys);
+      if (count > MIN_TIE_BATCH_SIZE) {
+        seqNoScanner.gather(docs, count, keys);
+      }
+      // Few of these remain hits, so a sealed segment need not read their rows.
+      for (int row = 0; count <= MIN_TIE_BATCH_SIZE && row < count; row++) {
+        seqNoScanner.copyRange(docs[row], 1, keys, row);
+      }
       long minimum = Arrays.stream(keys).min().orElseThrow();
       int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
       Arrays.setAll(keys, row -> (keys[row] - minimum) << rowBits | row);
@@ -302,7 +309,8 @@ public final class HitPlan {
           var hit =
               new Hit(searcher.getIndexName(), shard, seqNo, score, new Object[] {score}, null);
           if (mayEnterQueue(hit, queue)) {
-            var _ = collect(doc, queue);
+            queue.recordScore(score);
+            addHit(readHit(doc, seqNo, score, score), queue);
           } else {
             rejectedScore = score;
           }
@@ -330,7 +338,7 @@ public final class HitPlan {
       if (afterValues.length > 0 && firstKey.compare(firstValue, afterValues[0]) < 0) {
         return Outcome.BEFORE_PAGE;
       }
-      Hit hit = readHit(doc, score, firstValue);
+      Hit hit = readHit(doc, readSeqNo(seqNos, doc), score, firstValue);
       if (order == 0 && threshold != null && compareSecondKeys(hit, threshold) > 0) {
         return Outcome.AFTER_SECOND_KEY;
       }
@@ -338,9 +346,7 @@ public final class HitPlan {
       if (groupHit != null && firstKey.compare(firstValue, groupHit.sortValues()[0]) > 0) {
         return Outcome.AFTER_GROUP;
       }
-      if (followsPreviousPage(hit)) {
-        queue.add(hit);
-      }
+      addHit(hit, queue);
       return Outcome.OFFERED;
     }
 
@@ -359,6 +365,12 @@ public final class HitPlan {
               SortKey.create(ShardSnapshot.SEQ_NO_FIELD, false));
     }
 
+    private void addHit(Hit hit, HitQueue queue) {
+      if (followsPreviousPage(hit)) {
+        queue.add(hit);
+      }
+    }
+
     private boolean followsPreviousPage(Hit hit) {
       if (cursor != null) {
         return request.compare(hit, cursor) > 0;
@@ -367,7 +379,8 @@ public final class HitPlan {
           || request.compareSortValues(hit.sortValues(), afterValues) > 0;
     }
 
-    private Hit readHit(int doc, float score, @Nullable Object firstValue) throws IOException {
+    private Hit readHit(int doc, long seqNo, float score, @Nullable Object firstValue)
+        throws IOException {
       @Nullable Object[] values = new @Nullable Object[sortReaders.length];
       values[0] = firstValue;
       for (int i = 1; i < values.length; i++) {
@@ -376,7 +389,7 @@ public final class HitPlan {
       return new Hit(
           searcher.getIndexName(),
           searcher.getSnapshot().getShardId().shard(),
-          readSeqNo(seqNos, doc),
+          seqNo,
           score,
           values,
           collapseReader.read(doc));

@@ -202,7 +202,7 @@ final class PhraseClause implements SegmentClause {
 
     private void scanPostings(TermCursor term, int from) {
       int firstDoc = docs[0];
-      int span = docs[count - 1] - firstDoc + 1;
+      int span = Objects.checkIndex(docs[count - 1] - firstDoc, MAX_WINDOW_SIZE) + 1;
       firstCandidates = ArrayUtil.growNoCopy(firstCandidates, span);
       int[] table = firstCandidates;
       Arrays.fill(table, 0, span, 0);
