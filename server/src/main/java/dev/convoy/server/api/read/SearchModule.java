@@ -74,7 +74,11 @@ public final class SearchModule implements Closeable {
             new ReadProgress(transport),
             new ShardSetCodec());
     var dispatcher =
-        new ReadDispatcher(new CopySelector(nodeName, zone), localReader, remoteReader, executor);
+        new ReadDispatcher(
+            new CopySelector(nodeName, zone, executor::isBacklogged),
+            localReader,
+            remoteReader,
+            executor);
     coordinator = new ReadCoordinator(metadata, dispatcher, executor);
     searches = new SearchService(coordinator, new SearchPlanner(zone, changes));
     pointsInTime = new PointInTimeService(coordinator, remoteReader);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ public final class CopySelector {
   private final String nodeName;
   private final String zone;
 
+  /** Whether reads wait for this node's search threads. */
+  private final BooleanSupplier isBacklogged;
+
   /** By node, the unanswered requests that are older than their hedging delay. */
   private final Map<String, Integer> overdueCounts = new ConcurrentHashMap<>();
 
@@ -44,7 +48,8 @@ public final class CopySelector {
 
   private record CopyKey(ShardId shardId, String node) {}
 
-  public CopySelector(String nodeName, String zone) {
+  public CopySelector(String nodeName, String zone, BooleanSupplier isBacklogged) {
+    this.isBacklogged = isBacklogged;
     this.nodeName = nodeName;
     this.zone = zone;
   }
@@ -107,6 +112,11 @@ public final class CopySelector {
     return node;
   }
 
+  /** Returns whether a read on {@code node} would probably have to wait. */
+  boolean isOverdue(String node) {
+    return node.equals(nodeName) ? isBacklogged.getAsBoolean() : overdueCounts.containsKey(node);
+  }
+
   /** Avoids {@code node} until {@code request} completes. */
   void recordOverdueRequest(String node, CompletableFuture<?> request) {
     overdueCounts.merge(node, 1, Integer::sum);
@@ -130,7 +140,7 @@ public final class CopySelector {
 
   private int computePenalty(NodeInfo node, ShardPlacement placement, Preference preference) {
     int penalty = node.getAlive() ? 0 : NOT_ALIVE_PENALTY;
-    penalty += overdueCounts.containsKey(node.getName()) ? OVERDUE_PENALTY : 0;
+    penalty += isOverdue(node.getName()) ? OVERDUE_PENALTY : 0;
     penalty += placement.getLearnersList().contains(node.getName()) ? LEARNER_PENALTY : 0;
     if (preference.prefersNearby()) {
       penalty += node.getZone().equals(zone) ? 0 : OTHER_ZONE_PENALTY;

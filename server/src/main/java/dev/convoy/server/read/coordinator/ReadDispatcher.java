@@ -63,7 +63,8 @@ public record ReadDispatcher(
         attempt.preference.prefersLocalCopy()
             && attempt.triedNodes.isEmpty()
             && self != null
-            && self.getAlive();
+            && self.getAlive()
+            && !selector.isOverdue(localNode);
     List<ShardTarget> targets = new ArrayList<>(request.targets());
     Map<Set<String>, String> nodesByHolders = new HashMap<>();
     for (ShardSet set : request.sets()) {
@@ -130,7 +131,8 @@ public record ReadDispatcher(
         response,
         () -> {
           selector.recordOverdueRequest(node, response);
-          hedgeRead(attempt.avoidStalledNode(node), request, outcome, delayNanos);
+          hedgeRead(
+              attempt.avoidStalledNode(node), request, outcome, System.nanoTime(), delayNanos);
         });
     return outcome;
   }
@@ -158,8 +160,22 @@ public record ReadDispatcher(
       Attempt attempt,
       NodeRequest<R> request,
       CompletableFuture<ReadOutcome<R>> outcome,
+      long startNanos,
       long retryDelayNanos) {
     if (outcome.isDone() || attempt.budget.isCancelled()) {
+      return;
+    }
+    Runnable retry =
+        () ->
+            hedgeRead(
+                attempt,
+                request,
+                outcome,
+                startNanos,
+                Math.max(retryDelayNanos, Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS)));
+    if (System.nanoTime() - startNanos < LATER_HEDGE_DELAY_NANOS
+        && isAlternativeOverdue(attempt, request)) {
+      executor.scheduleCoarsely(retry, retryDelayNanos);
       return;
     }
     var _ =
@@ -169,14 +185,20 @@ public record ReadDispatcher(
                   if (alternative.failures().isEmpty()) {
                     outcome.complete(alternative);
                   } else if (alternative.failures().stream().allMatch(ShardFailure::isTransient)) {
-                    long nextDelayNanos =
-                        Math.max(
-                            retryDelayNanos, Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS));
-                    executor.scheduleCoarsely(
-                        () -> hedgeRead(attempt, request, outcome, nextDelayNanos),
-                        retryDelayNanos);
+                    executor.scheduleCoarsely(retry, retryDelayNanos);
                   }
                 });
+  }
+
+  /** When all copies are overloaded, hedges would double their load. */
+  private boolean isAlternativeOverdue(Attempt attempt, NodeRequest<?> request) {
+    ShardTarget target =
+        request.targets().isEmpty()
+            ? request.sets().getFirst().targets.getFirst()
+            : request.targets().getFirst();
+    String node =
+        selector.selectNode(attempt.state, target, attempt.preference, attempt.triedNodes);
+    return node != null && selector.isOverdue(node);
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> addFailover(

@@ -27,6 +27,14 @@ public final class ReadExecutor implements Executor, AutoCloseable {
   /** A read that takes longer on an I/O thread starts over on a search thread. */
   private static final long MAX_INLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  // With this backlog, other copies are preferred to this node's.
+  private static final int MIN_BACKLOG_TASKS = 8;
+  private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  // With this one, new reads are refused.
+  private static final int MIN_REFUSAL_TASKS = 256;
+  private static final long REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final int MAX_INLINE_REQUEST_BYTES = 2_048;
   private static final long MAX_BUSY_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -100,7 +108,9 @@ public final class ReadExecutor implements Executor, AutoCloseable {
       int requestBytes, Supplier<CompletableFuture<T>> read) {
     InlineCredit credit = inlineCredit.get();
     long startNanos = System.nanoTime();
+    // An I/O thread has a higher priority than the search threads, and also serves replication.
     if (requestBytes > MAX_INLINE_REQUEST_BYTES
+        || isBacklogged()
         || startNanos - credit.busyUntilNanos < 0
         || startNanos - credit.stalledUntilNanos < 0) {
       return admit(read);
@@ -120,6 +130,10 @@ public final class ReadExecutor implements Executor, AutoCloseable {
    */
   public boolean isShortOfPermits() {
     return permits.availablePermits() < MAX_ACTIVE_READS / 2;
+  }
+
+  public boolean isBacklogged() {
+    return scheduler.hasBacklog(MIN_BACKLOG_TASKS, BACKLOG_DELAY_NANOS);
   }
 
   public boolean isSearchThread() {
@@ -169,6 +183,9 @@ public final class ReadExecutor implements Executor, AutoCloseable {
   private <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read, Executor executor) {
     if (pool.isShutdown()) {
       throw createStoppingError();
+    }
+    if (scheduler.hasBacklog(MIN_REFUSAL_TASKS, REFUSAL_DELAY_NANOS)) {
+      throw ConvoyException.overloaded("this node receives reads faster than it answers them");
     }
     if (!permits.tryAcquire()) {
       throw ConvoyException.overloaded(

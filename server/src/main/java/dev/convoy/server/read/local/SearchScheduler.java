@@ -57,6 +57,10 @@ final class SearchScheduler implements Executor {
   private long finishedTaskNanos;
   private boolean isTimerSet;
 
+  // The first level's queue, for threads that do not take the lock.
+  private volatile int newTaskCount;
+  private volatile long oldestNewTaskNanos;
+
   /** {@code running} is in order of arrival in the level. */
   private record Level(long quantumNanos, Queue<Task> waiting, List<Task> running) {
     Level(long quantumNanos) {
@@ -69,6 +73,7 @@ final class SearchScheduler implements Executor {
     final BooleanSupplier isExpired;
     volatile int level;
     volatile boolean overfillsLevel;
+    long queuedNanos;
     long startNanos;
 
     // Confined to the task's thread.
@@ -149,6 +154,14 @@ final class SearchScheduler implements Executor {
     return busyNanos;
   }
 
+  /**
+   * Returns whether at least {@code minCount} tasks wait to start, one of them for over {@code
+   * delayNanos}. A shorter queue was delayed by a pause, and not by overload.
+   */
+  boolean hasBacklog(int minCount, long delayNanos) {
+    return newTaskCount >= minCount && clock.getAsLong() - oldestNewTaskNanos > delayNanos;
+  }
+
   synchronized int countWaitingTasks() {
     return levels.stream().mapToInt(level -> level.waiting.size()).sum();
   }
@@ -181,6 +194,7 @@ final class SearchScheduler implements Executor {
   private void submitTask(Task task) {
     List<Task> started;
     synchronized (this) {
+      task.queuedNanos = clock.getAsLong();
       levels.get(task.level).waiting.add(task);
       started = rebalanceLevels();
     }
@@ -226,6 +240,7 @@ final class SearchScheduler implements Executor {
           if (task.isExpired.getAsBoolean()) {
             tasks.remove();
             task.level = 0;
+            task.queuedNanos = clock.getAsLong();
             levels.getFirst().waiting.add(task);
           }
         }
@@ -261,6 +276,11 @@ final class SearchScheduler implements Executor {
         timer.execute(this::onTimer);
       }
     }
+    Queue<Task> newTasks = levels.getFirst().waiting;
+    if (!newTasks.isEmpty()) {
+      oldestNewTaskNanos = newTasks.element().queuedNanos;
+    }
+    newTaskCount = newTasks.size();
     return started;
   }
 

@@ -60,8 +60,13 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
         selector ->
             selector.selectNode(
                 cluster.metadata.getState(), target, Preference.parse(""), Set.of());
-    var selector = new CopySelector(ReadCluster.COORDINATOR, "b");
-    assertThat(select.apply(new CopySelector("c", "c"))).isEqualTo("c");
+    var selector = new CopySelector(ReadCluster.COORDINATOR, "b", () -> false);
+    assertThat(select.apply(new CopySelector("c", "c", () -> false))).isEqualTo("c");
+    var backlogged = new CopySelector("c", "c", () -> true);
+    assertThat(select.apply(backlogged)).isIn("a", "b");
+    List.of("a", "b")
+        .forEach(node -> backlogged.recordOverdueRequest(node, new CompletableFuture<>()));
+    assertThat(select.apply(backlogged)).isEqualTo("c");
     var request = new CompletableFuture<String>();
     selector.recordOverdueRequest("b", request);
     assertThat(select.apply(selector)).isIn("a", "c");

@@ -69,6 +69,20 @@ class SearchSchedulerTest {
   }
 
   @Test
+  void hasABacklogWhileEnoughTasksWaitLongEnough() {
+    LongSearch search = startSearch();
+    CompletableFuture<String> waiting = scheduler.runPreemptibly(() -> "done", () -> false);
+    nowNanos.addAndGet(100);
+    assertThat(scheduler.hasBacklog(1, 99)).isTrue();
+    assertThat(scheduler.hasBacklog(1, 100)).isFalse();
+    assertThat(scheduler.hasBacklog(2, 99)).isFalse();
+
+    search.finishSearch();
+    waiting.join();
+    assertThat(scheduler.hasBacklog(1, 0)).isFalse();
+  }
+
+  @Test
   void searchThatOverfillsALevelRestartsWhenTheLevelHasRoom() {
     LongSearch first = startDemotedSearch();
     LongSearch second = startDemotedSearch();
