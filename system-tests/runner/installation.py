@@ -21,7 +21,7 @@ from .paths import ROOT_DIRECTORY, TARGET_DIRECTORY
 
 # In a process that lives for a minute, the optimizing compiler costs more than it saves.
 C1_OPTION = "-XX:TieredStopAtLevel=1"
-COPIED_FILES = {"bin": ["bin/convoy", "bin/find-java.sh", "bin/*.options"], "lib": ["cli/target/*.jar", "cli/target/lib/*.jar"],
+COPIED_FILES = {"bin": ["bin/convoy", "bin/find-*.sh", "bin/*.options"], "lib": ["cli/target/*.jar", "cli/target/lib/*.jar"],
                 "lib/local-store": ["local-store/target/lib/*.jar"]}
 # The members of the training cluster that write a cache, by the kind of process that it serves.
 TRAINED_MEMBERS = {"Node": "home-0", "Store": "home-store", "Emulator": "emulator"}
