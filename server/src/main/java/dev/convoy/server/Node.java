@@ -87,6 +87,7 @@ public final class Node implements Closeable {
     monitor = new MonitorRegistry(config.clusterName(), config.nodeName());
     budgets.registerMetrics(monitor);
     executors = addComponent(new NodeExecutors(monitor));
+    executors.startPriorities(budgets);
     BlockCache.configureCache(
         budgets.blockCacheBytes, executors.createCachedPool("block-prefetch"));
   }

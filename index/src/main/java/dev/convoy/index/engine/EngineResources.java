@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The limits that the engines of one node share. Thread-safe. */
 public final class EngineResources {
@@ -39,6 +40,8 @@ public final class EngineResources {
 
   /** Called after a shard's documents may have been erased, so that caches drop its values. */
   volatile Consumer<ShardId> erasureListener = _ -> {};
+
+  private volatile Consumer<Thread> lockWaitListener = _ -> {};
 
   private final Semaphore scratchEnginePermits = new Semaphore(MAX_SCRATCH_ENGINES, true);
 
@@ -97,6 +100,17 @@ public final class EngineResources {
 
   public void setErasureListener(Consumer<ShardId> listener) {
     erasureListener = listener;
+  }
+
+  /** {@code listener} gets the owner of an engine's lock for which the calling thread will wait. */
+  public void setLockWaitListener(Consumer<Thread> listener) {
+    lockWaitListener = listener;
+  }
+
+  void reportLockWait(@Nullable Thread owner) {
+    if (owner != null) {
+      lockWaitListener.accept(owner);
+    }
   }
 
   /** Limits the temporary engines of rebuilds, each of which holds a tail and uses a core. */

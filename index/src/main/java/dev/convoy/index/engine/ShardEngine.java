@@ -66,14 +66,14 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private final Object flushLock = new Object();
 
   /** Held to apply records and to change the segments, so the search view outlasts an apply. */
-  private final ReentrantLock updateLock = new ReentrantLock();
+  private final ReentrantLock updateLock;
 
   private final ViewCache searchViews;
 
   /** Separate, so that a primary's id lookups neither index other fields nor wait for a flush. */
   private final ViewCache lookupViews;
 
-  private final ReentrantLock stateLock = new ReentrantLock();
+  private final ReentrantLock stateLock;
   private final DecoderReference decoder = new DecoderReference();
 
   /** Written under the state lock. */
@@ -112,6 +112,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     this.sourceId = sourceId;
     this.directory = directory;
     this.resources = resources;
+    this.updateLock = new ReportingLock(resources);
+    this.stateLock = new ReportingLock(resources);
     this.dictionaries = new DictionaryAccount(resources.dictionaries);
     this.omittedColumns = new OmittedColumns(resources.omittedColumnCost);
     this.searchViews = new ViewCache(shardId, sourceId, TailIndexer.Scope.ALL_FIELDS);
@@ -608,6 +610,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     if (snapshot != null) {
       return snapshot;
     }
+    resources.reportLockWait(cache.flushingThread);
     synchronized (cache) {
       snapshot = cache.findSnapshot(minEnd);
       return snapshot != null ? snapshot : tryCreateSnapshot(cache);
@@ -652,10 +655,15 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       return new ColumnSet.Omitted(frozen.tail().getDocumentCount());
     }
     synchronized (searchViews) {
-      return frozen
-          .tail()
-          .getIndexer(TailIndexer.Scope.ALL_FIELDS)
-          .indexHistory(frozen.history(), frozen.decoder());
+      searchViews.flushingThread = Thread.currentThread();
+      try {
+        return frozen
+            .tail()
+            .getIndexer(TailIndexer.Scope.ALL_FIELDS)
+            .indexHistory(frozen.history(), frozen.decoder());
+      } finally {
+        searchViews.flushingThread = null;
+      }
     }
   }
 

@@ -21,6 +21,9 @@ final class ViewCache {
   private volatile @Nullable ShardView view;
   private volatile long indexedCost;
 
+  /** The flush that holds this object's monitor. */
+  volatile @Nullable Thread flushingThread;
+
   /** Increases when the shard's segments change. */
   private long version;
 

@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates, names, sizes, measures and closes the executors of one node; see docs/threading.md.
@@ -30,6 +31,7 @@ public final class NodeExecutors implements Closeable {
   private static final int ADMIN_QUEUE_CAPACITY = 10_000;
 
   private final MonitorRegistry monitor;
+  private volatile @Nullable ThreadPriorities priorities;
   private final Map<ExecutorService, String> executorNames = new ConcurrentHashMap<>();
 
   /** Short tasks: validating writes, applying records and reading history. */
@@ -59,6 +61,19 @@ public final class NodeExecutors implements Closeable {
     requestWorkers = createFixedPool("request-worker", Math.max(2, CORE_COUNT));
     adminWorkers = createBoundedPool("admin", 2, ADMIN_QUEUE_CAPACITY);
     listingWorkers = createBoundedPool("listing", 2, ADMIN_QUEUE_CAPACITY);
+  }
+
+  /** Ranks all threads of this process; see {@link ThreadPriorities}. */
+  public void startPriorities(HeapBudgets budgets) {
+    ThreadPriorities.start(budgets, this, monitor, started -> priorities = started);
+  }
+
+  /** Call it before waiting for a lock that {@code owner} holds. */
+  public void reportLockWait(Thread owner) {
+    ThreadPriorities current = priorities;
+    if (current != null) {
+      current.onLockWait(owner);
+    }
   }
 
   /** Returns the timers that follow a write from one executor to the next. */

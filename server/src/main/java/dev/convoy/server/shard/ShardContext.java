@@ -82,6 +82,7 @@ final class ShardContext {
     engineResources =
         budgets.createEngineResources(
             capability -> capability.isActive(metadata.getState().cluster()));
+    engineResources.setLockWaitListener(executors::reportLockWait);
     terms =
         new TermDirectory(
             directory.getTermsDirectory(),

@@ -1,0 +1,151 @@
+package dev.convoy.server.runtime;
+
+import static dev.convoy.server.runtime.ThreadPriorities.RECOVERY_INTERVAL_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.convoy.server.runtime.ThreadPriorities.Priority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The test is the scheduler, and its time is simulated. */
+class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
+  private static final int FLUSHER = 1;
+
+  private final Map<Integer, String> names =
+      new HashMap<>(
+          Map.of(FLUSHER, "shard-flush-0", 2, "replication", 3, "search-41", 4, "search-timer-0"));
+  private final Map<Integer, Priority> assigned = new HashMap<>();
+  private final ThreadPriorities priorities = new ThreadPriorities(this);
+  private long nowNanos;
+  private long idleNanos;
+  private long flusherNanos;
+
+  @BeforeEach
+  void startWithIdleCores() {
+    runIntervals(2 * RECOVERY_INTERVAL_COUNT, 1, 0);
+  }
+
+  @Test
+  void ranksThreadsByName() {
+    assertThat(assigned)
+        .isEqualTo(
+            Map.of(
+                FLUSHER,
+                Priority.IDLE,
+                2,
+                Priority.URGENT,
+                3,
+                Priority.SEARCH,
+                4,
+                Priority.NORMAL));
+  }
+
+  @Test
+  void backgroundWorkThatFillsTheSpareTimeStaysIdle() {
+    runIntervals(100, 0, 0.5);
+
+    assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE);
+  }
+
+  @Test
+  void starvedFlushCompetesAsAnEqualUntilTheCoresAreIdleAgain() {
+    runIntervals(1, 0, 0.01);
+    assertThat(assigned).containsEntry(FLUSHER, Priority.NORMAL);
+
+    runIntervals(100, 0, 0.5);
+    runIntervals(RECOVERY_INTERVAL_COUNT - 1, 0.5, 0);
+    assertThat(assigned).containsEntry(FLUSHER, Priority.NORMAL);
+
+    runIntervals(1, 0.5, 0);
+    assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE);
+  }
+
+  @Test
+  void waitForABackgroundThreadsLockLiftsItsPriorityUntilTheNextInterval() {
+    priorities.onLockWait(Thread.ofPlatform().name("search-41").unstarted(() -> {}));
+    assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE);
+
+    priorities.onLockWait(Thread.ofPlatform().name("shard-flush-0").unstarted(() -> {}));
+    assertThat(assigned).containsEntry(FLUSHER, Priority.NORMAL);
+
+    runIntervals(1, 1, 0);
+    assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE);
+  }
+
+  @Test
+  void threadThatABackgroundThreadStartedLosesItsInheritedNameAndPriority() {
+    names.put(5, "shard-flush-0");
+    runIntervals(RECOVERY_INTERVAL_COUNT, 1, 0);
+    names.put(5, "shard-worker-1");
+    runIntervals(RECOVERY_INTERVAL_COUNT, 1, 0);
+    runIntervals(1, 0, 0);
+
+    assertThat(assigned).containsEntry(5, Priority.URGENT);
+  }
+
+  @Test
+  void linuxGivesAThreadTheIdlePolicy() throws Exception {
+    LinuxScheduler linux = LinuxScheduler.createIfSupported();
+    assumeTrue(linux != null, "needs Linux and the default priority");
+    var task =
+        new FutureTask<>(
+            () -> {
+              Path self = Path.of("/proc/thread-self").toRealPath();
+              int threadId = Integer.parseInt(self.getFileName().toString());
+              assertThat(linux.listThreadIds()).contains(threadId);
+              assertThat(linux.readThreadName(threadId)).isEqualTo("subject");
+              assertThat(linux.readIdleNanos()).isPositive();
+              assertThat(linux.trySetPriority(threadId, Priority.IDLE)).isTrue();
+              String policy = Files.readString(self.resolve("stat")).split(" ", -1)[40];
+              linux.trySetPriority(threadId, Priority.NORMAL);
+              return policy;
+            });
+    Thread.ofPlatform().name("subject").start(task);
+
+    assertThat(task.get()).isEqualTo("5");
+  }
+
+  private void runIntervals(int count, double idleCores, double flusherCores) {
+    long intervalNanos = ThreadPriorities.INTERVAL.toNanos();
+    for (int index = 0; index < count; index++) {
+      nowNanos += intervalNanos;
+      idleNanos += (long) (idleCores * (double) intervalNanos);
+      flusherNanos += (long) (flusherCores * (double) intervalNanos);
+      priorities.updatePriorities(nowNanos);
+    }
+  }
+
+  @Override
+  public List<Integer> listThreadIds() {
+    return List.copyOf(names.keySet());
+  }
+
+  @Override
+  public String readThreadName(int threadId) {
+    return names.get(threadId);
+  }
+
+  @Override
+  public long readCpuNanos(int threadId) {
+    return threadId == FLUSHER ? flusherNanos : 0;
+  }
+
+  @Override
+  public long readIdleNanos() throws IOException {
+    return idleNanos;
+  }
+
+  @Override
+  public boolean trySetPriority(int threadId, Priority priority) {
+    assigned.put(threadId, priority);
+    return true;
+  }
+}
