@@ -7,6 +7,9 @@ radix. The key then has the tuple's order, so `after` becomes one binary search 
 keys of that range, and the second gives only those a bucket. `multi_terms` uses the same keys. If the product of the ranges exceeds 2^62, as with two
 doubles, a further pass lists the keys that occur; only then does memory grow with the distinct values.
 
+Ordinals over all segments cost a merge of their dictionaries, 200 ms for a million terms that did not fit the cache. So if the first source is an
+ascending keyword, `TermWindow` first narrows the matches to the postings of the next few terms, and widens that window until the page ends inside it.
+
 Pipelines run on the coordinator, between `selectBuckets` and rendering, so shards and the wire format know nothing of them.
 
 **Rejected.**
@@ -15,4 +18,4 @@ Pipelines run on the coordinator, between `selectBuckets` and rendering, so shar
 - Lucene's expressions for scripts: three more libraries, a generated class per script, and other results than Painless (`1 / 2`, conditions as numbers).
   `BucketScript` interprets the arithmetic subset and refuses the rest.
 
-**Cost.** Every page scans the first source's column twice.
+**Cost.** With another first source, every page scans its column twice.

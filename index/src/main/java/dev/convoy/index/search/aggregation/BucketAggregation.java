@@ -79,8 +79,8 @@ abstract class BucketAggregation implements Aggregation {
   }
 
   @Override
-  public final Aggregator.Factory planShard(
-      ShardContext shard, Map<Object, Aggregator.Factory> siblings) throws IOException {
+  public Aggregator.Factory planShard(ShardContext shard, Map<Object, Aggregator.Factory> siblings)
+      throws IOException {
     return planBuckets(shard, children.planShard(shard));
   }
 

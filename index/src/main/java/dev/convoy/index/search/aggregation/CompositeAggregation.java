@@ -29,6 +29,8 @@ import tools.jackson.databind.JsonNode;
  * the page, so that only those get buckets. See journal/composite.md.
  */
 final class CompositeAggregation extends BucketAggregation {
+  private static final int WINDOW_GROWTH = 8;
+
   final List<CompositeSource> sources;
   private final int size;
   final JsonNode after;
@@ -59,19 +61,57 @@ final class CompositeAggregation extends BucketAggregation {
     sources.forEach(source -> source.field.resolve(lookup));
   }
 
+  /** Widens a window of the first source's terms until it contains the page. */
+  @Override
+  public Aggregator.Factory planShard(ShardContext shard, Map<Object, Aggregator.Factory> siblings)
+      throws IOException {
+    CompositeSource first = sources.getFirst();
+    JsonNode start = after.path(first.name);
+    // A window has no scores.
+    if (children.needsScores() || !first.canStartWindow(shard, start)) {
+      return super.planShard(shard, siblings);
+    }
+    String column = first.field.openValues(shard).field();
+    long termCount = sources.size() == 1 ? size : Math.ceilDiv(size, WINDOW_GROWTH * WINDOW_GROWTH);
+    for (; ; termCount *= WINDOW_GROWTH) {
+      TermWindow window =
+          TermWindow.open(
+              shard,
+              column,
+              start.isMissingNode() ? null : Options.toText("after", start),
+              termCount);
+      if (window.lastTerm() == null) {
+        return super.planShard(shard, siblings);
+      }
+      OrderedKeys page = findPage(window.matches());
+      if (page.count == size
+          && first.compareValues(decodeKey(page, size - 1L).getFirst(), window.lastTerm()) <= 0) {
+        ShardContext matches = window.matches();
+        return matches.aggregateAhead(
+            new BucketPlan(matches, page, BucketSelection.ALL, children.planShard(matches)));
+      }
+    }
+  }
+
   @Override
   BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories)
       throws IOException {
+    return new BucketPlan(shard, findPage(shard), BucketSelection.ALL, childFactories);
+  }
+
+  private OrderedKeys findPage(ShardContext shard) throws IOException {
     List<OrderedKeys> parts = new ArrayList<>();
     for (CompositeSource source : sources) {
       parts.add(source.openKeys(shard));
     }
     OrderedKeys keys = OrderedKeys.combineParts(shard, parts);
-    return new BucketPlan(
-        shard,
-        keys.retainKeys(listPageKeys(shard, keys, findFirstKey(shard, keys))),
-        BucketSelection.ALL,
-        childFactories);
+    return keys.retainKeys(listPageKeys(shard, keys, findFirstKey(shard, keys)));
+  }
+
+  private List<@Nullable Object> decodeKey(OrderedKeys keys, long key) {
+    var encoded = new ByteWriter(Long.SIZE);
+    keys.writeKey(key, encoded);
+    return readTuple(new ByteReader(encoded.toByteArray()));
   }
 
   @Override
@@ -140,9 +180,7 @@ final class CompositeAggregation extends BucketAggregation {
     long low = 0;
     for (long high = keys.count; low < high; ) {
       long middle = (low + high) >>> 1;
-      var encoded = new ByteWriter(Long.SIZE);
-      keys.writeKey(middle, encoded);
-      if (compareKeys(readTuple(new ByteReader(encoded.toByteArray())), afterValues) > 0) {
+      if (compareKeys(decodeKey(keys, middle), afterValues) > 0) {
         high = middle;
       } else {
         low = middle + 1;

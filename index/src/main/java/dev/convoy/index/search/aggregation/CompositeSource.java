@@ -64,6 +64,15 @@ final class CompositeSource {
     }
   }
 
+  /** Returns whether ascending terms follow {@code start}, the value in {@code after} if any. */
+  boolean canStartWindow(ShardContext shard, JsonNode start) {
+    ValueSource values = field.openValues(shard);
+    return values.type() == FieldType.KEYWORD
+        && values.missingTerm() == null
+        && !isDescending
+        && (start.isMissingNode() ? missing != OrderedKeys.Missing.FIRST : start.isString());
+  }
+
   OrderedKeys openKeys(ShardContext shard) throws IOException {
     if (field.mayConvertKeys(shard)) {
       throw ConvoyException.illegalArgument(

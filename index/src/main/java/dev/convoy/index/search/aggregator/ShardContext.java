@@ -6,6 +6,7 @@ import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.index.search.match.MatchPlan;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
+import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
@@ -147,5 +148,38 @@ public final class ShardContext {
       root.getAggregator(index).writeTo(0, output);
     }
     return output.toByteArray();
+  }
+
+  /**
+   * Aggregates the matches now. Returns a factory that writes that result for the root bucket of
+   * another context, whatever documents it receives.
+   */
+  public Aggregator.Factory aggregateAhead(Aggregator.Factory factory) throws IOException {
+    var result = new ByteReader(aggregateMatches(List.of(factory)));
+    result.readVarLong();
+    budget.reserveBytes(result.remaining());
+    return _ ->
+        new Aggregator() {
+          @Override
+          public void growTo(int bucketCount) {}
+
+          @Override
+          public SegmentCollector openSegment(DocumentSet segment) {
+            return _ -> {};
+          }
+
+          @Override
+          public boolean tryCollectSegment(LeafReaderContext leaf) {
+            return true;
+          }
+
+          @Override
+          public void mergeSlice(Aggregator slice, int[] buckets) {}
+
+          @Override
+          public void writeTo(int bucket, ByteWriter output) {
+            output.writeBytes(result.array(), result.position(), result.remaining());
+          }
+        };
   }
 }

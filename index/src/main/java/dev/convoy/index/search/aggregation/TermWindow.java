@@ -1,0 +1,73 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.search.aggregator.ShardContext;
+import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.index.search.match.DocumentSet;
+import dev.convoy.index.search.match.MatchPlan;
+import dev.convoy.index.search.query.TimeBoundedQuery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The matches that have one of the next few terms of a {@code composite}'s first source. A page
+ * that ends inside the window needs no other document and no other term.
+ *
+ * @param lastTerm null if the window reaches the end of the field
+ */
+record TermWindow(ShardContext matches, @Nullable String lastTerm) {
+  /** Returns a window from {@code firstTerm} on with at least {@code termCount} terms, or all. */
+  static TermWindow open(
+      ShardContext shard, String field, @Nullable String firstTerm, long termCount)
+      throws IOException {
+    var first = new BytesRef(Objects.requireNonNullElse(firstTerm, ""));
+    BytesRef last = null;
+    for (DocumentSet candidates : shard.listMatches()) {
+      LeafReader reader = candidates.getLeaf().reader();
+      // A tail would have to sort its terms.
+      Terms terms = ColumnValues.isTail(reader) ? null : reader.terms(field);
+      BytesRef end = terms == null ? null : skipTerms(terms.iterator(), first, termCount, last);
+      last = end == null ? last : BytesRef.deepCopyOf(end);
+      shard.getBudget().checkDeadline();
+    }
+    if (last == null) {
+      return new TermWindow(shard, null);
+    }
+    var plan =
+        new MatchPlan(
+            TimeBoundedQuery.split(new TermRangeQuery(field, first, last, true, true)), false);
+    List<DocumentSet> sets = new ArrayList<>();
+    for (DocumentSet candidates : shard.listMatches()) {
+      DocumentSet set = plan.filterDocuments(shard.getSearcher(), candidates, shard.getBudget());
+      if (set != null && set.getCount() > 0) {
+        sets.add(set);
+      }
+    }
+    return new TermWindow(
+        new ShardContext(shard.getSearcher(), shard.getLookup(), shard.getBudget(), sets),
+        Values.decodeUtf8(last));
+  }
+
+  /** Returns the term {@code count} after {@code first}, unless it lies beyond {@code limit}. */
+  private static @Nullable BytesRef skipTerms(
+      TermsEnum terms, BytesRef first, long count, @Nullable BytesRef limit) throws IOException {
+    BytesRef term = terms.seekCeil(first) == TermsEnum.SeekStatus.END ? null : terms.term();
+    for (long skipped = 0; term != null; skipped++, term = terms.next()) {
+      if (limit != null && term.compareTo(limit) >= 0) {
+        return null;
+      }
+      if (skipped == count) {
+        return term;
+      }
+    }
+    return null;
+  }
+}
