@@ -22,6 +22,16 @@ try {
   await waitForText("#traffic", "cross region");
   await waitForText("#nodes", "east-0");
 
+  await submitQuery("9007199254740993");
+  await waitForText("#search-summary", "2 hits ");
+  await submitQuery("message:pallet and message:crate");
+  await waitForText("#search-summary", "0 hits ");
+
+  const findRow = (name) => page.locator("#streams tr", { hasText: name });
+  await page.request.post(`${url}/events-first/_ccr/pause_follow`);
+  await findRow("events-first").getByText("paused").waitFor();
+  await findRow("events-second").getByText("green").waitFor();
+
   await page.getByLabel("Filter streams").fill("second");
   assert.equal(await page.locator("#streams").getByText("events-first").count(), 0);
   await page.getByRole("button", { name: "events-second" }).click();

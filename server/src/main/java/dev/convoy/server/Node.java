@@ -8,7 +8,6 @@ import dev.convoy.model.proto.ForwardedCredential;
 import dev.convoy.model.proto.LinkTraffic;
 import dev.convoy.server.admin.CertificateMonitor;
 import dev.convoy.server.admin.DiskMonitor;
-import dev.convoy.server.admin.NodeMetrics;
 import dev.convoy.server.admin.NodeStatisticsService;
 import dev.convoy.server.api.admin.AdminModule;
 import dev.convoy.server.api.admin.ControllerEndpoints;
@@ -161,7 +160,6 @@ public final class Node implements Closeable {
             monitor::listProblems);
     AdminModule admin =
         new AdminModule(config, monitor, transport, metadata, shards, sources, executors);
-    NodeMetrics metrics = admin.getMetrics();
     WriteModule writes =
         addComponent(
             new WriteModule(
@@ -229,7 +227,11 @@ public final class Node implements Closeable {
     search.warmUp(router);
     Authorizer authorizer = requireJoined(joined, metadata, keys);
     var gate = new CatalogGate(metadata, security::isCatalogKey, WriteOptions.DEFAULT_TIMEOUT);
-    startHttpServer(refuseWritesDuringBacklog(shards, authorizer), gate, security, metrics);
+    startHttpServer(
+        refuseWritesDuringBacklog(shards, authorizer),
+        gate,
+        security,
+        admin.createRequestObserver());
   }
 
   private TransportSettings createTransportSettings(SecurityModule security) {
@@ -246,7 +248,10 @@ public final class Node implements Closeable {
   }
 
   private void startHttpServer(
-      Authorizer authorizer, RequestGate gate, SecurityModule security, NodeMetrics metrics)
+      Authorizer authorizer,
+      RequestGate gate,
+      SecurityModule security,
+      HttpServer.ResponseObserver observer)
       throws IOException {
     var address = new InetSocketAddress(config.http().host(), config.http().port());
     var options =
@@ -261,7 +266,7 @@ public final class Node implements Closeable {
             config.limits().maxBodySize(),
             budgets,
             executors,
-            metrics);
+            observer);
 
     HttpServer server = addComponent(new HttpServer(address, options));
     components.push(() -> server.drain(DRAIN_TIMEOUT));

@@ -57,7 +57,7 @@ public record Health(
   }
 
   /** Such a copy is optional, and must not stand in for a missing voter. */
-  private static boolean isAutomaticReplica(ClusterState state, CopyReport copy) {
+  public static boolean isAutomaticReplica(ClusterState state, CopyReport copy) {
     return copy.role() == Role.SEARCH
         && state
             .shards()
@@ -66,7 +66,7 @@ public record Health(
             .contains(copy.node());
   }
 
-  static Health assessShard(List<CopyReport> copies, int expectedCopies) {
+  public static Health assessShard(List<CopyReport> copies, int expectedCopies) {
     int active = 0;
     int initializing = 0;
     // Reachable voters minus unreachable voters.

@@ -1,5 +1,6 @@
 package dev.convoy.server.admin;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.convoy.model.proto.HealthProblem;
 import dev.convoy.model.proto.LinkTraffic;
 import dev.convoy.model.proto.NodeInfo;
@@ -13,7 +14,10 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Both ends of {@link Action#NODE_STATISTICS}. */
@@ -32,8 +36,15 @@ public final class NodeStatisticsService {
 
   /** Never fails: a node that did not answer has default statistics. */
   public CompletableFuture<List<NodeReport>> collectReports() {
+    return collectReports(_ -> true);
+  }
+
+  public CompletableFuture<List<NodeReport>> collectReports(Predicate<String> nodeNames) {
     return Futures.collectResults(
-        metadata.getState().nodes().values().stream().map(this::requestReport).toList());
+        metadata.getState().nodes().values().stream()
+            .filter(node -> nodeNames.test(node.getName()))
+            .map(this::requestReport)
+            .toList());
   }
 
   CompletableFuture<List<HealthProblem>> collectProblems() {
@@ -53,6 +64,12 @@ public final class NodeStatisticsService {
         .setHeapMaxBytes(runtime.maxMemory())
         .setDiskFreeBytes(sources.disk.getFreeBytes())
         .setDiskTotalBytes(sources.disk.getTotalBytes())
+        .setRelease(
+            Objects.requireNonNullElse(getClass().getPackage().getImplementationVersion(), ""))
+        .setCpuMillis(
+            TimeUnit.NANOSECONDS.toMillis(
+                ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+                    .getProcessCpuTime()))
         .setUptimeMillis(ManagementFactory.getRuntimeMXBean().getUptime())
         .build();
   }

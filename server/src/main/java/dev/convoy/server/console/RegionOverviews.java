@@ -74,15 +74,22 @@ record RegionOverviews(Transport transport, MetadataService metadata) {
     return total;
   }
 
+  /** A seed that reaches no majority of its region may itself be what is cut off. */
   private CompletableFuture<Overview> fetchRemoteRegion(List<String> seeds) {
     CompletableFuture<Overview> result = CompletableFuture.completedFuture(NO_RESPONSE);
     for (String seed : seeds.subList(0, Math.min(seeds.size(), MAX_SEED_ATTEMPTS))) {
       result =
           result.thenCompose(
               overview ->
-                  overview.equals(NO_RESPONSE)
-                      ? requestOverview(seed, Action.REGION_OVERVIEW, SEED_TIMEOUT)
-                      : CompletableFuture.completedFuture(overview));
+                  2 * overview.getRespondingNodeCount() > overview.getNodeCount()
+                      ? CompletableFuture.completedFuture(overview)
+                      : requestOverview(seed, Action.REGION_OVERVIEW, SEED_TIMEOUT)
+                          .thenApply(
+                              other ->
+                                  other.getRespondingNodeCount() < overview.getRespondingNodeCount()
+                                          || other.equals(NO_RESPONSE)
+                                      ? overview
+                                      : other));
     }
     return result;
   }

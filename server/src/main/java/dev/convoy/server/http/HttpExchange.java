@@ -117,6 +117,11 @@ final class HttpExchange implements RequestContext {
   }
 
   @Override
+  public void cancelRead() {
+    cancelAfter(Duration.ZERO);
+  }
+
+  @Override
   public void checkCredential() {
     var _ = authorize(Objects.requireNonNull(match).route());
   }
@@ -350,7 +355,10 @@ final class HttpExchange implements RequestContext {
             ioThread,
             this);
     request.checkBodyIsExpected();
-    return options.gate().invokeHandler(request, selectExecutor(admitted, ioThread));
+    CompletableFuture<RestResponse> result =
+        options.gate().invokeHandler(request, selectExecutor(admitted, ioThread));
+    options.observer().onDispatch(request, result);
+    return result;
   }
 
   /** A page of another site must not reach a loopback node or use a browser's saved credential. */

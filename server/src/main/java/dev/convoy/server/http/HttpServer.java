@@ -19,6 +19,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +123,9 @@ public final class HttpServer implements Closeable {
   @FunctionalInterface
   public interface ResponseObserver {
     void onResponse(Route route, int status, long elapsedNanos);
+
+    /** Follows the start of the handler of {@code request}, on the same thread. */
+    default void onDispatch(RestRequest request, CompletableFuture<?> result) {}
   }
 
   private final class ConnectionInitializer extends ChannelInitializer<Channel> {

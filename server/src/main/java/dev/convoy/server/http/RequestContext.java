@@ -26,8 +26,10 @@ public interface RequestContext {
         public void reserveTreeBytes(long byteCount) {}
       };
 
-  /** Returns whether the client of a read has disconnected. Other requests are never cancelled. */
+  /** Returns whether a read has lost its client or was cancelled. Other requests never are. */
   boolean isCancelled();
+
+  default void cancelRead() {}
 
   /** Throws if the request's credential is no longer valid. */
   default void checkCredential() {}

@@ -1,5 +1,7 @@
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
 
+export const MAX_HEALTHY_LAG_MS = 5000;
+
 export const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
 
 export function formatBytes(bytes) {

@@ -5,9 +5,17 @@ import { formatCount, formatMillis } from "./format.js";
 
 const HISTORY_MS = 10 * 60_000;
 let samples = [];
+let latestResponse;
+
+/** Returns whether the region that serves the page follows another one. */
+export async function isFollower() {
+  const { cluster_name: name, regions } = await (latestResponse ?? fetchJson("/_regions"));
+  return regions.find((region) => region.name === name).leader !== name;
+}
 
 export async function refreshRegions() {
-  const { cluster_name: clusterName, regions } = await fetchJson("/_regions");
+  latestResponse = await fetchJson("/_regions");
+  const { cluster_name: clusterName, regions } = latestResponse;
   const time = Date.now();
   samples = [...samples.filter((sample) => sample.time > time - HISTORY_MS), { time, regions }];
   document.title = `Convoy: ${clusterName}`;
@@ -52,6 +60,9 @@ function createRegionCard(region, index) {
   );
   for (const state of ["recovering", "stale"].filter((state) => region.copies[state] > 0)) {
     heading.append(createBadge(state, `${formatCount(region.copies[state])} ${state}`));
+  }
+  if (region.nodes.responding < region.nodes.total) {
+    heading.append(createBadge("down", `${region.nodes.total - region.nodes.responding} down`));
   }
   if (region.incomplete_indices > 0) {
     heading.append(

@@ -1,6 +1,6 @@
 import { fetchJson } from "./api.js";
 import { createElement, getElement, renderTable } from "./dom.js";
-import { formatCount, formatMillis } from "./format.js";
+import { formatCount, formatMillis, MAX_HEALTHY_LAG_MS } from "./format.js";
 
 const HIT_COLUMNS = [
   [
@@ -14,6 +14,8 @@ const HIT_COLUMNS = [
       ),
   ],
 ];
+/** The API reports an unbounded staleness as about 292 years. */
+const UNBOUNDED_STALENESS_MS = 9e12;
 let latestSearchNumber = 0;
 
 export function setSearchTarget(name) {
@@ -24,18 +26,20 @@ export async function submitSearch(event) {
   event.preventDefault();
   const { target, query } = getElement("search-form").elements;
   const searchNumber = ++latestSearchNumber;
+  Object.assign(getElement("search-summary"), { textContent: "Searching…", className: "" });
+  renderTable("hits", HIT_COLUMNS, [], "");
   const { summary, hits, className } = await fetchJson(
     `/${encodeURIComponent(target.value.trim())}/_search`,
     {
       size: 50,
-      query: query.value.trim() ? { query_string: { query: query.value } } : { match_all: {} },
+      query: createQuery(query.value),
       sort: [{ "@timestamp": { order: "desc", unmapped_type: "date" } }],
     },
   ).then(
     (response) => ({
       summary: summarizeResponse(response),
       hits: response.hits.hits,
-      className: "",
+      className: isCurrent(response._freshness) ? "" : "degraded",
     }),
     (error) => ({ summary: error.message, hits: [], className: "failed" }),
   );
@@ -45,10 +49,22 @@ export async function submitSearch(event) {
   }
 }
 
+/** Every term must match, and an operator outside quotes may be in lower case. */
+function createQuery(text) {
+  const query = text.replace(/"(?:\\.|[^"\\])*"|(?<=^|\s)(and|or|not)(?=\s)/g, (match, operator) =>
+    operator ? operator.toUpperCase() : match,
+  );
+  return query.trim() ? { query_string: { query, default_operator: "and" } } : { match_all: {} };
+}
+
+function isCurrent(freshness) {
+  return freshness.staleness_ms <= MAX_HEALTHY_LAG_MS && !freshness.stale && !freshness.incomplete;
+}
+
 function summarizeResponse({ hits: { total }, took, _freshness: freshness }) {
   return [
     `${total.relation === "gte" ? "At least " : ""}${formatCount(total.value)} ${total.value === 1 ? "hit" : "hits"} in ${formatMillis(took)}.`,
-    `Staleness: ${Number.isFinite(freshness.staleness_ms) ? formatMillis(freshness.staleness_ms) : "unknown"}.`,
+    `Staleness: ${freshness.staleness_ms < UNBOUNDED_STALENESS_MS ? formatMillis(freshness.staleness_ms) : "unknown"}.`,
     freshness.stale && "A copy is stale and is being rebuilt.",
     freshness.incomplete && "A former leader may hold writes that are missing here.",
   ]

@@ -1,11 +1,12 @@
 import { fetchJson } from "./api.js";
 import { createBadge, createElement, getElement, renderTable } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatMillis, MAX_HEALTHY_LAG_MS } from "./format.js";
+import { isFollower } from "./regions.js";
 import { setSearchTarget } from "./search.js";
 
 const STREAM_COLUMNS = [
   ["Name", createStreamButton],
-  ["Health", (stream) => createBadge(stream.status.toLowerCase())],
+  ["Health", createHealthBadge],
   ["Indices", (stream) => stream.indices.length, "numeric"],
   ["Write index", (stream) => stream.indices.at(-1).index_name],
 ];
@@ -17,13 +18,18 @@ const COPY_COLUMNS = [
   ["Checkpoint", (copy) => formatCount(copy.checkpoint), "numeric"],
 ];
 let streams = [];
+let followedByIndex = new Map();
 let selectedName;
 
 export async function refreshStreams() {
-  streams = (await fetchJson("/_data_stream")).data_streams;
+  const [listing, following] = await Promise.all([
+    fetchJson("/_data_stream"),
+    isFollower().then((follows) => (follows ? fetchJson("/_ccr/stats") : { indices: [] })),
+  ]);
+  streams = listing.data_streams;
+  followedByIndex = new Map(following.indices.map((entry) => [entry.index, entry]));
   if (!streams.some(({ name }) => name === selectedName)) {
     selectedName = streams[0]?.name;
-    getElement("search-form").elements.target.defaultValue = selectedName ?? "*";
   }
   renderStreams();
   await refreshCopies();
@@ -55,6 +61,25 @@ async function refreshCopies() {
     );
     renderTable("copies", COPY_COLUMNS, newestFirst ?? [], "No copies.");
   }
+}
+
+/** The status counts only this region's copies, which are green however old their data is. */
+function createHealthBadge(stream) {
+  const status = stream.status.toLowerCase();
+  const followed = stream.indices.flatMap((index) => followedByIndex.get(index.index_name) ?? []);
+  const shards = followed.flatMap((index) => index.shards);
+  const lagMillis = shards.reduce((max, shard) => Math.max(max, shard.lag_millis ?? Infinity), 0);
+  const lag = lagMillis === Infinity ? "lag unknown" : `${formatMillis(lagMillis)} behind`;
+  if (status === "red") {
+    return createBadge(status);
+  }
+  if (shards.some((shard) => shard.state === "stale")) {
+    return createBadge("stale", `stale, ${lag}`);
+  }
+  if (followed.some((index) => index.status === "paused")) {
+    return createBadge("paused", `paused, ${lag}`);
+  }
+  return lagMillis > MAX_HEALTHY_LAG_MS ? createBadge("behind", lag) : createBadge(status);
 }
 
 function createStreamButton({ name }) {

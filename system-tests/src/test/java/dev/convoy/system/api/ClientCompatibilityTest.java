@@ -218,7 +218,8 @@ class ClientCompatibilityTest {
       TestCluster.waitUntilAsserted(
           () ->
               assertThat(metrics.send("GET", "/metrics", null).body())
-                  .contains("elasticsearch_cluster_health_up 1")
+                  .contains("elasticsearch_cluster_health_up 1", "elasticsearch_node_stats_up 1")
+                  .containsPattern("elasticsearch_jvm_memory_max_bytes\\{area=\"heap\".*} [1-9]")
                   .containsPattern(
                       "elasticsearch_indices_docs_primary\\{.*index=\"exported\".*} 20"));
     } finally {

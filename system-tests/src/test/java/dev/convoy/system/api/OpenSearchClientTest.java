@@ -107,6 +107,10 @@ class OpenSearchClientTest {
     leader.index(request -> request.index("paused").document(createEvent(1)));
     assertThat(east.get("/paused/_ccr/stats").at("/indices/0/status").asString())
         .isEqualTo("paused");
+    JsonNode seenByLeader = cluster.getClient("home").get("/paused/_ccr/stats");
+    assertThat(seenByLeader.path("lag_millis").asLong(0)).isGreaterThan(1000);
+    assertThat(seenByLeader.at("/followers/0/name").asString()).isEqualTo("east");
+    assertThat(seenByLeader.at("/followers/0/paused_indices").asInt()).isOne();
 
     east.post("/paused/_ccr/resume_follow", null);
     waitUntilAsserted(() -> assertThat(ApiAssertions.countDocuments(east, "paused")).isEqualTo(2));

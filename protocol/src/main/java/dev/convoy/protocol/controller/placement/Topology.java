@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data nodes, by zone and by copyset. A copyset has about two nodes of each zone. Shards stay
@@ -174,5 +175,29 @@ public final class Topology {
     LOW_DISK,
     RELEASING_PRIMARIES,
     DEAD
+  }
+
+  /** Returns why the data node {@code name} cannot join {@code voters}, or null if it can. */
+  public @Nullable String findObstacle(String name, List<String> voters, IndexInfo index) {
+    NodeInfo node = dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance());
+    if (!node.getAlive()) {
+      return "the node is down";
+    }
+    if (voters.contains(name)) {
+      return "the node already has a copy";
+    }
+    if (node.getDraining()) {
+      return "the node is draining";
+    }
+    if (node.getDiskLevel() != NodeInfo.DiskLevel.NORMAL) {
+      return "the node's disk level is " + node.getDiskLevel();
+    }
+    if (node.getImpairment() != NodeInfo.Impairment.NONE) {
+      return "the node is impaired: " + node.getImpairment();
+    }
+    return countInZoneOf(name, voters.stream().filter(this::isAlive).toList())
+            >= getMaxVotersPerZone(getDesiredVoterCount(index))
+        ? "zone [" + node.getZone() + "] would have a majority of the copies"
+        : null;
   }
 }

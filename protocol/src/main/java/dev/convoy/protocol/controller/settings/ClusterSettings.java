@@ -31,6 +31,7 @@ public final class ClusterSettings {
   private static final String AUTO_CREATE = "action.auto_create_index";
   private static final String DESTRUCTIVE_REQUIRES_NAME = "action.destructive_requires_name";
   private static final String DEFAULT_MAX_STALENESS = "cluster.search.default_max_staleness";
+  private static final String SLOW_SEARCH_THRESHOLD = "cluster.search.slow_log.threshold";
   private static final Pattern SEEDS_KEY = Pattern.compile("cluster\\.remote\\.([\\w-]+)\\.seeds");
 
   /** Options of Elasticsearch that scripts set to null when they remove a remote cluster. */
@@ -56,6 +57,7 @@ public final class ClusterSettings {
                       "setting [%s] must be at least 1s but was [%s]".formatted(key, value));
                 }
               }),
+          Map.entry(SLOW_SEARCH_THRESHOLD, Quantities::parseDuration),
           Map.entry(DEFAULT_MAX_STALENESS, Quantities::parseDuration),
           Map.entry(CONCURRENT_RECOVERIES, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(FOLLOWER_WRITES, Settings.requireOneOf("forward", "reject")),
@@ -99,6 +101,12 @@ public final class ClusterSettings {
   public static @Nullable Duration findDefaultMaxStaleness(ClusterInfo cluster) {
     String value = cluster.getSettingsOrDefault(DEFAULT_MAX_STALENESS, "");
     return value.isEmpty() ? null : Quantities.parseStoredDuration(DEFAULT_MAX_STALENESS, value);
+  }
+
+  /** Returns the duration from which a search is logged, or null if none is. */
+  public static @Nullable Duration findSlowSearchThreshold(ClusterInfo cluster) {
+    String value = cluster.getSettingsOrDefault(SLOW_SEARCH_THRESHOLD, "");
+    return value.isEmpty() ? null : Quantities.parseStoredDuration(SLOW_SEARCH_THRESHOLD, value);
   }
 
   /** Returns whether the body of a bulk response may have the key {@code _checkpoint}. */

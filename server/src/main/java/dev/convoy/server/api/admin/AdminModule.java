@@ -4,16 +4,21 @@ import dev.convoy.model.ShardId;
 import dev.convoy.server.admin.CopyClient;
 import dev.convoy.server.admin.CopyReport;
 import dev.convoy.server.admin.CopyService;
+import dev.convoy.server.admin.FollowerLags;
 import dev.convoy.server.admin.HealthMonitor;
 import dev.convoy.server.admin.NodeClient;
 import dev.convoy.server.admin.NodeMetrics;
 import dev.convoy.server.admin.NodeStatisticsService;
+import dev.convoy.server.admin.SearchTasks;
 import dev.convoy.server.admin.TrafficReport;
 import dev.convoy.server.admin.WriteRefresher;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.http.HttpServer;
 import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
@@ -37,6 +42,8 @@ public final class AdminModule {
   private final CopyService copyService;
   private final NodeStatisticsService nodeStatistics;
   private final NodeMetrics metrics;
+  private final FollowerLags lags;
+  private final SearchTasks tasks;
 
   public AdminModule(
       NodeConfig config,
@@ -54,6 +61,18 @@ public final class AdminModule {
     nodeStatistics = new NodeStatisticsService(metadata, nodes, sources);
     metrics = new NodeMetrics(config, monitor, metadata, shards, sources);
     copyService = new CopyService(metadata, shards, executors.adminWorkers);
+    lags = new FollowerLags(transport, metadata, copies);
+    tasks = new SearchTasks(metadata, nodes);
+    transport.registerRequestHandler(
+        Action.FOLLOWER_LAG,
+        (_, payload) ->
+            CompletableFuture.completedFuture(payload)
+                .thenComposeAsync(lags::answerLeader, executors.adminWorkers));
+    transport.registerRequestHandler(
+        Action.NODE_TASKS,
+        (_, payload) ->
+            CompletableFuture.supplyAsync(
+                () -> tasks.answerRequest(payload), executors.adminWorkers));
     transport.registerRequestHandler(Action.SHARD_ADMIN, copyService);
     transport.registerRequestHandler(
         Action.NODE_STATISTICS,
@@ -74,8 +93,18 @@ public final class AdminModule {
         CopyService.APPLY_TIMEOUT);
   }
 
-  public NodeMetrics getMetrics() {
-    return metrics;
+  public HttpServer.ResponseObserver createRequestObserver() {
+    return new HttpServer.ResponseObserver() {
+      @Override
+      public void onResponse(Route route, int status, long elapsedNanos) {
+        metrics.onResponse(route, status, elapsedNanos);
+      }
+
+      @Override
+      public void onDispatch(RestRequest request, CompletableFuture<?> result) {
+        tasks.trackRequest(request, result);
+      }
+    };
   }
 
   public PrimaryClient createPrimaryClient() {
@@ -106,7 +135,10 @@ public final class AdminModule {
     new StreamEndpoints(metadata, copies, health).registerRoutes(router);
     new ExplainEndpoint(metadata).registerRoutes(router);
     new CopyEndpoints(metadata, copies).registerRoutes(router);
-    new FollowEndpoints(metadata, copies).registerRoutes(router);
+    new FollowEndpoints(metadata, lags).registerRoutes(router);
+    new TaskEndpoints(metadata, tasks).registerRoutes(router);
+    new AllocationEndpoint(metadata, copies).registerRoutes(router);
+    new NodeStatisticsEndpoint(config, nodeStatistics).registerRoutes(router);
     new CatEndpoints(metadata, copies, health, nodeStatistics).registerRoutes(router);
     router.add(
         "GET",

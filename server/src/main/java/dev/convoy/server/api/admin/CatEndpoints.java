@@ -248,7 +248,9 @@ final class CatEndpoints {
             "http_address",
             "disk.avail",
             "disk.total",
-            "uptime");
+            "uptime",
+            "version",
+            "feature_level");
     for (NodeReport report : reports) {
       NodeInfo node = report.node();
       NodeStatistics statistics = report.statistics();
@@ -271,7 +273,9 @@ final class CatEndpoints {
           node.getHttpAddress(),
           answered ? new ByteSize(statistics.getDiskFreeBytes()) : null,
           answered ? new ByteSize(statistics.getDiskTotalBytes()) : null,
-          answered ? statistics.getUptimeMillis() / 1000 + "s" : null);
+          answered ? statistics.getUptimeMillis() / 1000 + "s" : null,
+          statistics.getRelease().isEmpty() ? NO_VALUE : statistics.getRelease(),
+          node.getSupportedFeatureLevel());
     }
     return table;
   }
@@ -316,7 +320,7 @@ final class CatEndpoints {
     return table;
   }
 
-  private static String getHost(NodeInfo node) {
+  static String getHost(NodeInfo node) {
     String address = node.getTransportAddress();
     return address.isEmpty() ? NO_VALUE : address.substring(0, address.lastIndexOf(':'));
   }

@@ -3,16 +3,15 @@ package dev.convoy.server.api.admin;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.Command;
-import dev.convoy.model.proto.CopyRequest.Operation;
 import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.FollowerLag;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.SetFollowPaused;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.read.Freshness;
-import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.ReadAdmission;
-import dev.convoy.server.admin.CopyClient;
 import dev.convoy.server.admin.CopyReport;
+import dev.convoy.server.admin.FollowerLags;
 import dev.convoy.server.api.catalog.CatalogEndpoints;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -22,6 +21,7 @@ import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ArrayNode;
@@ -30,11 +30,11 @@ import tools.jackson.databind.node.ObjectNode;
 /** Pauses, resumes and reports on followed indices. */
 final class FollowEndpoints {
   private final MetadataService metadata;
-  private final CopyClient copies;
+  private final FollowerLags lags;
 
-  FollowEndpoints(MetadataService metadata, CopyClient copies) {
+  FollowEndpoints(MetadataService metadata, FollowerLags lags) {
     this.metadata = metadata;
-    this.copies = copies;
+    this.lags = lags;
   }
 
   void registerRoutes(Router router) {
@@ -71,31 +71,40 @@ final class FollowEndpoints {
   private CompletableFuture<RestResponse> getStatistics(RestRequest request) {
     ReadAdmission admission = metadata.createReadAdmission();
     ClusterState state = admission.state();
-    List<IndexInfo> followed =
-        TargetResolver.resolveIndices(state, request).stream()
-            .filter(IndexInfo::hasFollow)
-            .toList();
-    // A write can be missing together with its index.
-    Freshness catalog =
+    List<IndexInfo> indices = TargetResolver.resolveIndices(state, request);
+    CompletableFuture<Map<String, FollowerLag>> followers =
         Leadership.isLeader(state.cluster())
-            ? Freshness.CURRENT
-            : admission.assessCatalog(
-                false, new FreshnessPromise(Freshness.UNBOUNDED, true, false));
-    return copies
-        .run(Operation.READ_CHECKPOINT, followed, 0)
-        .thenApply(
-            reports ->
-                formatStatistics(
-                    catalog,
-                    reports.stream()
-                        .filter(copy -> copy.role() == CopyReport.Role.PRIMARY)
-                        .toList()));
+            ? lags.askFollowers(state.cluster(), indices)
+            : CompletableFuture.completedFuture(Map.of());
+    return lags.readOwnLag(admission, indices)
+        .thenCombine(
+            followers, (own, others) -> formatStatistics(state.cluster().getName(), own, others));
   }
 
-  private static RestResponse formatStatistics(Freshness catalog, List<CopyReport> primaries) {
-    ObjectNode response = addLag(Json.MAPPER.createObjectNode(), catalog, primaries);
+  /** On a leader, the total is the worst lag of its followers. */
+  private static RestResponse formatStatistics(
+      String clusterName, FollowerLags.Report own, Map<String, FollowerLag> followers) {
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    FollowerLag.Builder worst = own.computeLag();
+    followers.forEach(
+        (name, answer) -> {
+          boolean isFollowing = answer.getLeader().equals(clusterName);
+          FollowerLag lag = isFollowing ? answer : FollowerLag.getDefaultInstance();
+          String otherStatus = answer.getLeader().isEmpty() ? "unreachable" : "not_following";
+          addLag(response.withArrayProperty("followers").addObject().put("name", name), lag)
+              .put("status", isFollowing ? "following" : otherStatus)
+              .put("followed_indices", lag.getFollowedIndexCount())
+              .put("paused_indices", lag.getPausedIndexCount());
+          worst.setOperationCount(Math.max(worst.getOperationCount(), lag.getOperationCount()));
+          if (worst.hasMillis() && lag.hasMillis()) {
+            worst.setMillis(Math.max(worst.getMillis(), lag.getMillis()));
+          } else {
+            worst.clearMillis();
+          }
+        });
+    addLag(response, worst.build());
     ArrayNode indices = response.putArray("indices");
-    for (List<CopyReport> indexPrimaries : CopyReport.groupByIndex(primaries).values()) {
+    for (List<CopyReport> indexPrimaries : CopyReport.groupByIndex(own.primaries()).values()) {
       IndexInfo index = indexPrimaries.getFirst().index();
       ObjectNode entry =
           indices
@@ -119,22 +128,12 @@ final class FollowEndpoints {
             copy.hasFailed() ? "unreachable" : status.getState().name().toLowerCase(Locale.ROOT))
         .put("leader_global_checkpoint", status.getKnownCommittedEnd() - 1)
         .put("follower_global_checkpoint", status.getAppliedEnd() - 1);
-    addLag(entry, Freshness.CURRENT, List.of(copy));
+    addLag(entry, new FollowerLags.Report(Freshness.CURRENT, List.of(copy)).computeLag().build());
   }
 
-  /** The lag in time is null if {@code catalog} or any copy cannot bound it. */
-  private static ObjectNode addLag(
-      ObjectNode entry, Freshness catalog, List<CopyReport> primaries) {
-    long lagOperations = 0;
-    long lagMillis = catalog.getStalenessMillis();
-    boolean bounded = catalog.stalenessNanos() != Freshness.UNBOUNDED;
-    for (CopyReport copy : primaries) {
-      CopyStatus status = copy.status();
-      lagOperations += Math.max(0, status.getKnownCommittedEnd() - status.getAppliedEnd());
-      lagMillis = Math.max(lagMillis, status.getStalenessMillis());
-      bounded &= copy.isServing() && status.getStalenessMillis() >= 0;
-    }
-    entry.put("lag_operations", lagOperations);
-    return bounded ? entry.put("lag_millis", lagMillis) : entry.putNull("lag_millis");
+  private static ObjectNode addLag(ObjectNode entry, FollowerLag lag) {
+    return entry
+        .put("lag_operations", lag.getOperationCount())
+        .put("lag_millis", lag.hasMillis() ? Long.valueOf(lag.getMillis()) : null);
   }
 }

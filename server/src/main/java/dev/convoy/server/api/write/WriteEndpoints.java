@@ -80,7 +80,11 @@ final class WriteEndpoints {
     Set<String> indexing = Route.addParameters(conditional, "op_type");
     Route.Handler index = request -> writeDocument(request, readOperationType(request));
     router.addWithBody(
-        "POST|PUT", "/_bulk|/{target}/_bulk", Privilege.WRITE, PARAMETERS, this::writeBulk);
+        "POST|PUT",
+        "/_bulk|/{target}/_bulk",
+        Privilege.WRITE,
+        Route.addParameters(PARAMETERS, "include_source_on_error"),
+        this::writeBulk);
     router.addWithBody("POST", "/{target}/_doc", Privilege.WRITE, indexing, index);
     router.addWithBody("POST|PUT", "/{target}/_doc/{id}", Privilege.WRITE, indexing, index);
     router.addWithBody(
@@ -115,6 +119,8 @@ final class WriteEndpoints {
       throw ConvoyException.illegalArgument(
           "an external [version_type] belongs on each action line");
     }
+    // An invalid value must be refused before anything is written.
+    var _ = request.getBoolean("include_source_on_error", true);
     int maxItemCount =
         (int) Math.min(MAX_BULK_ITEMS, itemBudget.getLimitBytes() / ITEM_OVERHEAD_BYTES);
     List<BulkItem> items =
@@ -182,7 +188,8 @@ final class WriteEndpoints {
     return new WriteResponses.Format(
         WriteOptions.isRefreshForced(request),
         request.context().getClientDialect().requiresType(),
-        hasCheckpoint);
+        hasCheckpoint,
+        request.getBoolean("include_source_on_error", true));
   }
 
   private CompletableFuture<RestResponse> writeItems(

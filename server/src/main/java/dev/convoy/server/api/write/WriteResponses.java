@@ -35,8 +35,13 @@ public final class WriteResponses {
    * What a response has besides the results.
    *
    * @param hasCheckpoint whether the body repeats the header's token
+   * @param hasSourceInErrors whether an item's error has its details, which can quote the document
    */
-  record Format(boolean hasForcedRefresh, boolean hasType, boolean hasCheckpoint) {}
+  record Format(
+      boolean hasForcedRefresh,
+      boolean hasType,
+      boolean hasCheckpoint,
+      boolean hasSourceInErrors) {}
 
   private WriteResponses() {}
 
@@ -112,7 +117,9 @@ public final class WriteResponses {
     switch (Objects.requireNonNull(item.getResult())) {
       case WriteResult.Failure(ConvoyException error) -> {
         appendString(json, id);
-        json.append(",\"error\":").append(RestErrors.formatCause(error));
+        json.append(",\"error\":")
+            .append(
+                RestErrors.formatCause(format.hasSourceInErrors ? error : removeDetails(error)));
       }
       case WriteResult.Success success -> {
         appendSuccess(json, Objects.requireNonNull(destination), id, success);
@@ -121,6 +128,12 @@ public final class WriteResponses {
         }
       }
     }
+  }
+
+  private static ConvoyException removeDetails(ConvoyException error) {
+    return error.getStatus() == 400
+        ? new ConvoyException(error.getCode(), error.getReason().split(": ", 2)[0])
+        : error;
   }
 
   private static void appendSuccess(

@@ -33,6 +33,7 @@ public record CatalogGate(
       List.of(
           "/_cat/health",
           "/_cat/nodes",
+          "/_tasks",
           "/_cluster/controllers",
           "/_cluster/health",
           "/_failover",

@@ -6,6 +6,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.server.ScriptedMetadata;
 import dev.convoy.server.admin.CopyClient;
+import dev.convoy.server.admin.FollowerLags;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
@@ -21,7 +22,8 @@ class FollowEndpointsTest {
             .setCluster(metadata.getState().cluster().toBuilder().setName("east")));
     metadata.setCatalogStalenessNanos(TimeUnit.SECONDS.toNanos(8));
     var router = new Router();
-    new FollowEndpoints(metadata, new CopyClient(metadata, null)).registerRoutes(router);
+    new FollowEndpoints(metadata, new FollowerLags(null, metadata, new CopyClient(metadata, null)))
+        .registerRoutes(router);
     Router.Match match = router.findRoute("GET", "/_ccr/stats");
     var request = new RestRequest(match.route(), match.parameters(), new byte[0], _ -> true, 0);
 
