@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,7 +92,11 @@ final class RepositoryWorker implements Closeable {
           Math.min(
               MAX_RETRY_DELAY.toMillis(),
               MIN_RETRY_DELAY.toMillis() * repository.getOperation().getFailureCount()));
-      AttemptReport.Builder report = runAttempt(repository, writerDirectory);
+      var hasUploaded = new AtomicBoolean();
+      AttemptReport.Builder report = runAttempt(repository, writerDirectory, hasUploaded);
+      if (hasUploaded.get() && !Repositories.isAttemptCurrent(metadata.getState(), repository)) {
+        reportLateEnd(repository);
+      }
       while (Repositories.isAttemptCurrent(metadata.getState(), repository)) {
         try {
           Futures.waitForResult(submitReport(repository, report));
@@ -104,7 +109,24 @@ final class RepositoryWorker implements Closeable {
     }
   }
 
-  private AttemptReport.Builder runAttempt(SnapshotRepository repository, String writerDirectory)
+  /** Waits while the repository creates another snapshot. */
+  private void reportLateEnd(SnapshotRepository repository) throws InterruptedException {
+    while (true) {
+      try {
+        Futures.waitForResult(
+            submitReport(repository, AttemptReport.newBuilder().setEndedLate(true)));
+        return;
+      } catch (IOException | ConvoyException failure) {
+        if (failure instanceof ConvoyException error && PERMANENT_CODES.contains(error.getCode())) {
+          return;
+        }
+        Thread.sleep(MIN_RETRY_DELAY);
+      }
+    }
+  }
+
+  private AttemptReport.Builder runAttempt(
+      SnapshotRepository repository, String writerDirectory, AtomicBoolean hasUploaded)
       throws InterruptedException {
     Runnable currencyCheck =
         () -> {
@@ -126,7 +148,10 @@ final class RepositoryWorker implements Closeable {
                   writerDirectory,
                   operation.getFirstNumber(),
                   Set.of(),
-                  _ -> currencyCheck.run()),
+                  byteCount -> {
+                    currencyCheck.run();
+                    hasUploaded.compareAndSet(false, byteCount > 0);
+                  }),
               progress -> {
                 var _ = submitReport(repository, AttemptReport.newBuilder().setProgress(progress));
               });

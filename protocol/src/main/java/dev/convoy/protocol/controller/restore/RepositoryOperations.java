@@ -92,6 +92,10 @@ public final class RepositoryOperations {
   static void applyReport(Transaction transaction, AttemptReport report) {
     SnapshotRepository repository =
         transaction.getState().repositories().get(report.getRepository());
+    if (repository != null && report.hasEndedLate()) {
+      scanAgain(transaction, repository);
+      return;
+    }
     if (repository == null
         || !repository.hasOperation()
         || repository.getOperation().getNumber() != report.getNumber()) {
@@ -106,7 +110,8 @@ public final class RepositoryOperations {
               .setStoredShardCount(report.getProgress().getStoredShardCount());
       case SUCCESS -> recordSuccess(transaction, updated, report.getSuccess());
       case FAILURE -> recordFailure(transaction, updated, report.getFailure());
-      case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the report has no known kind");
+      case ENDED_LATE, KIND_NOT_SET ->
+          throw ConvoyException.illegalArgument("the report has no known kind");
     }
     transaction.putRepository(updated.build());
   }
@@ -231,6 +236,24 @@ public final class RepositoryOperations {
     } else {
       restartAttempt(transaction, operation);
     }
+  }
+
+  /** An earlier scan may have preceded the last upload of a replaced attempt. */
+  private static void scanAgain(Transaction transaction, SnapshotRepository repository) {
+    if (repository.getOperation().hasRemoval()) {
+      SnapshotRepository.Builder updated = repository.toBuilder();
+      updated.getOperationBuilder().getRemovalBuilder().setScansAll(true);
+      restartAttempt(transaction, updated.getOperationBuilder());
+      transaction.putRepository(updated.build());
+      return;
+    }
+    startOperation(
+        transaction,
+        StartOperation.newBuilder()
+            .setId(transaction.getRandom().nextLong())
+            .setRepository(repository.getName())
+            .setRemoval(SnapshotRemoval.newBuilder().setScansAll(true))
+            .build());
   }
 
   private static void abandonCreation(
