@@ -39,6 +39,21 @@ final class NumberParser {
     throw new IllegalArgumentException("value is out of range");
   }
 
+  /** Like {@link #parseLong}, for a number from 0 to 2^64 - 1. Returns its bits. */
+  static long parseUnsignedLong(byte[] text, int start, int end, boolean allowFraction) {
+    double approximation = parseDouble(text, start, end);
+    if (approximation >= 0 && approximation < 0x1p62) {
+      return parseLong(text, start, end, allowFraction);
+    }
+    if (approximation >= 0 && approximation <= 0x1p64) {
+      var integer = new BigDecimal(toBoundedString(text, start, end).strip()).toBigInteger();
+      if (integer.bitLength() <= Long.SIZE) {
+        return integer.longValue();
+      }
+    }
+    throw new IllegalArgumentException("value is out of range");
+  }
+
   /** Returns the nearest double, or throws IllegalArgumentException. */
   static double parseDouble(byte[] text, int start, int end) {
     boolean negative = start < end && text[start] == '-';

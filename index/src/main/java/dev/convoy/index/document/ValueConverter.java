@@ -313,6 +313,9 @@ public final class ValueConverter {
       if (type == FieldType.BOOLEAN) {
         return parseBoolean(text, start, end);
       }
+      if (type == FieldType.UNSIGNED_LONG) {
+        return NumberParser.parseUnsignedLong(text, start, end, target.coerce()) + Long.MIN_VALUE;
+      }
       long value =
           type.isFloatingPoint()
               ? type.encodeDouble(

@@ -1,5 +1,6 @@
 package dev.convoy.index.mapping;
 
+import java.math.BigInteger;
 import java.util.Locale;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,9 @@ public enum FieldType {
   FLOAT,
   BOOLEAN,
   GEO_POINT,
-  IP;
+  IP,
+  /** Stored less 2^63, so that signed order holds. It does not count as integral. */
+  UNSIGNED_LONG;
 
   private final String jsonName = name().toLowerCase(Locale.ROOT);
 
@@ -43,7 +46,7 @@ public enum FieldType {
   }
 
   public boolean isNumber() {
-    return isIntegral() || isFloatingPoint();
+    return isIntegral() || isFloatingPoint() || this == UNSIGNED_LONG;
   }
 
   /** Returns whether values are indexed as sortable longs: numbers, dates and booleans. */
@@ -85,7 +88,17 @@ public enum FieldType {
     return switch (this) {
       case FLOAT -> NumericUtils.sortableIntToFloat((int) storedValue) + 0.0;
       case DOUBLE -> NumericUtils.sortableLongToDouble(storedValue) + 0.0;
+      case UNSIGNED_LONG -> decodeUnsigned(storedValue).doubleValue();
       default -> (double) storedValue;
     };
+  }
+
+  /**
+   * Returns the value of an {@code unsigned_long}: a Long if it fits one, and else a BigInteger.
+   */
+  public static Number decodeUnsigned(long storedValue) {
+    return storedValue < 0
+        ? (Number) (storedValue - Long.MIN_VALUE)
+        : BigInteger.valueOf(storedValue).setBit(Long.SIZE - 1);
   }
 }

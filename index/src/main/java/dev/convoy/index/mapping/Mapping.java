@@ -339,6 +339,7 @@ public final class Mapping {
     String typeName = MappingNormalizer.getTypeName(definition);
     boolean isNewType =
         DeclaredType.findByJsonName(typeName) != null
+            || typeName.equals(FieldType.UNSIGNED_LONG.getJsonName())
             || typeName.equals(MappingNormalizer.NESTED_TYPE)
             || typeName.equals(MappingNormalizer.ALIAS_TYPE);
     String newName =

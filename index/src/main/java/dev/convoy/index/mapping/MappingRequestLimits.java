@@ -96,6 +96,9 @@ public final class MappingRequestLimits {
     }
     try {
       double value = Double.parseDouble(text);
+      if (type == FieldType.UNSIGNED_LONG) {
+        return Long.toUnsignedString(Long.parseUnsignedLong(text)).equals(text);
+      }
       return type.isIntegral()
           ? type.isInRange(new BigDecimal(text).longValueExact())
           : Double.isFinite(type.decodeDouble(type.encodeDouble(value)));

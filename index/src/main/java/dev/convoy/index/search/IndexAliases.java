@@ -41,7 +41,7 @@ public record IndexAliases(Map<String, List<String>> aliasesByTarget) {
       boolean namesIndex =
           switch (property.getKey()) {
             case "_index" -> true;
-            case "multi_match" -> listsIndexField(value.path("fields"));
+            case "multi_match", "simple_query_string" -> listsIndexField(value.path("fields"));
             case "query_string" ->
                 listsIndexField(value.path("fields"))
                     || listsIndexField(value.path("default_field"))

@@ -272,7 +272,16 @@ public final class SearchExecution {
     long countBefore = queue.getAddedCount();
     ConvoyException rejection = task.plan.rejection();
     ShardResult result = task.result;
-    if (result == null) {
+    SearchPlan postFilterPlan = task.plan.postFilterPlan();
+    if (postFilterPlan != null) {
+      result = result != null ? result : runSearch(task, ShardSearch.Goal.MATCHES, 0, totalCount);
+      var hits = new ShardTask(task.snapshot, task.layout, postFilterPlan, null);
+      result =
+          new ShardResult(
+              runSearch(hits, ShardSearch.Goal.BOTH, request.countLimit() - matchCount, totalCount)
+                  .matchCount(),
+              result.aggregations());
+    } else if (result == null) {
       result =
           runSearch(
               task,
@@ -315,7 +324,7 @@ public final class SearchExecution {
                   ShardReadException.attributeFailure(
                       shardId, () -> search.searchSegments(countLimit)));
     }
-    if (goal != ShardSearch.Goal.HITS && !request.aggregations().isEmpty()) {
+    if (goal != ShardSearch.Goal.HITS && !request.aggregations().isEmpty() && !isPostFilter(task)) {
       reserveResult(result, totalCount);
       if (task.cache != null) {
         task.cache.putResult(shardId, task.layout, result);
@@ -323,6 +332,10 @@ public final class SearchExecution {
       budget.checkDeadline();
     }
     return result;
+  }
+
+  private static boolean isPostFilter(ShardTask task) {
+    return task.plan.rejection() == null && task.plan.request().aggregations().isEmpty();
   }
 
   private void reserveResult(ShardResult result, int totalCount) {

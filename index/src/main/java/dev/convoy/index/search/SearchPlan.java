@@ -25,6 +25,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param rejection why the mapping cannot run the request. The plan then only counts the documents
  *     that might match, because a shard without any cannot change the result.
+ * @param postFilterPlan finds and counts the hits if the aggregations read further documents
  */
 record SearchPlan(
     SearchRequest request,
@@ -34,7 +35,8 @@ record SearchPlan(
     HitPlan hits,
     HitDecorator decorator,
     long heapBytes,
-    @Nullable ConvoyException rejection) {
+    @Nullable ConvoyException rejection,
+    @Nullable SearchPlan postFilterPlan) {
   private static final SearchRequest COUNT_REQUEST =
       SearchRequest.parse(Json.MAPPER.createObjectNode().put("size", 0), 0, null);
 
@@ -83,6 +85,8 @@ record SearchPlan(
       QuerySize size,
       @Nullable ConvoyException rejection) {
     var query = TimeBoundedQuery.split(compiled);
+    SearchRequest postFiltered = request.findPostFilterSearch();
+    SearchPlan postFilterPlan = postFiltered == null ? null : compile(postFiltered, lookup, size);
     return new SearchPlan(
         request,
         lookup,
@@ -95,7 +99,8 @@ record SearchPlan(
                 request.body().path("highlight"), lookup.getMapping(), query.remainder()),
             new FieldFetcher(request.body(), lookup.getMapping())),
         size.getByteCount(),
-        rejection);
+        rejection,
+        postFilterPlan);
   }
 
   /**

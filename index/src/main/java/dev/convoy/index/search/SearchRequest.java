@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A parsed search body. The query is compiled later, against each distinct mapping.
@@ -60,6 +61,7 @@ public record SearchRequest(
             "track_total_hits",
             "search_after",
             "collapse",
+            "post_filter",
             "highlight",
             "track_scores",
             "version",
@@ -84,18 +86,25 @@ public record SearchRequest(
       throw ConvoyException.illegalArgument(
           "[search_after] requires one value per element of [sort], and [from] to be 0");
     }
-    if (hits.collapseField() != null && !searchAfter.isEmpty()) {
-      throw ConvoyException.illegalArgument("[collapse] does not support [search_after]");
+    if (hits.collapseField() != null
+        && !searchAfter.isEmpty()
+        && (hits.sort().size() > 1
+            || !hits.sort().getFirst().field().equals(hits.collapseField()))) {
+      throw ConvoyException.illegalArgument(
+          "[collapse] supports [search_after] only if its field is the only element of [sort]");
     }
+    Aggregations aggregations = Aggregations.parse(body, nowMillis);
     return new SearchRequest(
         body,
         nowMillis,
         cursor,
-        options.get("query"),
+        options.has("post_filter") && aggregations.isEmpty()
+            ? applyPostFilter(options)
+            : options.get("query"),
         hits,
         searchAfter,
         parseCountLimit(options),
-        Aggregations.parse(body, nowMillis),
+        aggregations,
         null,
         IndexAliases.NONE,
         true);
@@ -184,6 +193,29 @@ public record SearchRequest(
         fields,
         newAliases,
         usesCache);
+  }
+
+  /** Returns the search for the hits and their count, if they are not the aggregated documents. */
+  @Nullable SearchRequest findPostFilterSearch() {
+    if (aggregations.isEmpty() || !body.hasNonNull("post_filter")) {
+      return null;
+    }
+    JsonNode withoutAggregations =
+        ((ObjectNode) body).deepCopy().without(List.of("aggs", "aggregations"));
+    return parse(withoutAggregations, nowMillis, cursor)
+        .withCache(usesCache)
+        .withResolution(targetFields, aliases);
+  }
+
+  private static JsonNode applyPostFilter(Options options) {
+    ObjectNode query = Json.MAPPER.createObjectNode();
+    ObjectNode bool = query.putObject("bool").set("filter", options.get("post_filter"));
+    if (options.has("query")) {
+      bool.set("must", options.get("query"));
+    } else {
+      bool.putObject("must").putObject("match_all");
+    }
+    return query;
   }
 
   private static long parseCountLimit(Options options) {

@@ -3,6 +3,7 @@ package dev.convoy.index.search;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.directory.TermMatches;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Options;
@@ -61,7 +62,8 @@ public record TermLookup(String field, TermMatches matches, boolean isWholeQuery
   /** An alias or a constant can be added to an index without changing its shards' summaries. */
   public boolean appliesTo(IndexInfo index) {
     MappedField mapped = Mapping.parse(index.getMappingJson()).findField(field);
-    return mapped == null || (mapped.isVerbatim() && !mapped.isAlias());
+    return mapped == null
+        || (mapped.isVerbatim() && !mapped.isAlias() && mapped.type() != FieldType.UNSIGNED_LONG);
   }
 
   private static void collectClauses(JsonNode query, boolean isWholeQuery, List<Clause> clauses) {

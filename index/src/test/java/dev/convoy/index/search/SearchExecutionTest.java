@@ -93,8 +93,9 @@ final class SearchExecutionTest {
       textBlock =
           """
           [highlight_query]; 'highlight':{'highlight_query':{}}
-          [fuzzy]; 'query':{'fuzzy':{'tag':'x'}}
-          [fuzziness]; 'query':{'match':{'note':{'query':'x','fuzziness':1}}}
+          [span_term]; 'query':{'span_term':{'tag':'x'}}
+          [max_expansions]; 'query':{'match':{'note':{'query':'x','fuzziness':1,'max_expansions':2}}}
+          repetitions; 'query':{'regexp':{'tag':'(a{1000}){1000}'}}
           [script]; 'aggs':{'a':{'sum':{'script':'1'}}}
           [note]; 'aggs':{'a':{'terms':{'field':'note'}}}
           [count]; 'query':{'term':{'count':'1e999999999'}}

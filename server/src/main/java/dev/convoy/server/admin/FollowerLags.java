@@ -2,6 +2,7 @@ package dev.convoy.server.admin;
 
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CopyRequest.Operation;
+import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.FollowerLag;
 import dev.convoy.model.proto.FollowerLagRequest;
 import dev.convoy.model.proto.IndexInfo;
@@ -10,7 +11,6 @@ import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.ReadAdmission;
-import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.Futures;
 import dev.convoy.transport.Action;

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.aggregation;
 
+import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.search.aggregator.KeySource;
 import dev.convoy.index.search.aggregator.ValueSource;
 import dev.convoy.index.search.common.DateMath;
@@ -130,6 +131,7 @@ final class DateIntervals implements HistogramAggregation.Intervals {
   @Override
   public KeySource openKeys(ValueSource values, ValueSource.Bounds bounds) {
     if (values.type().isFloatingPoint()
+        || values.type() == FieldType.UNSIGNED_LONG
         || bounds.isEmpty()
         || Math.max(-(double) bounds.minimum(), (double) bounds.maximum()) > MAX_EXACT_MILLIS
         || Math.max((double) lengthMillis, Math.abs((double) offsetMillis)) > MAX_EXACT_MILLIS) {

@@ -127,6 +127,10 @@ final class FieldSource {
       return parser.parseStoredValue(field, text);
     }
     BigDecimal number = Options.parseDecimal(name, text);
+    Number unsigned = type.isFloatingPoint() ? null : Values.findUnsigned(number);
+    if (unsigned != null) {
+      return unsigned;
+    }
     if (!type.isFloatingPoint() && number.compareTo(BigDecimal.valueOf(number.longValue())) == 0) {
       return number.longValue();
     }

@@ -105,7 +105,7 @@ final class TermsAggregation extends BucketAggregation {
 
   /** Returns false for a long, of another generation, that a double would round. */
   private static boolean isExactDouble(Number key) {
-    return !(key instanceof Long integer)
-        || new BigDecimal(integer.doubleValue()).compareTo(BigDecimal.valueOf(integer)) == 0;
+    return key instanceof Double
+        || new BigDecimal(key.doubleValue()).compareTo(new BigDecimal(key.toString())) == 0;
   }
 }

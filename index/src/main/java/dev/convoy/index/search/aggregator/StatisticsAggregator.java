@@ -2,6 +2,7 @@ package dev.convoy.index.search.aggregator;
 
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ValueBounds;
+import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.SearchBudget;
@@ -66,6 +67,7 @@ public final class StatisticsAggregator implements Aggregator {
       // Each value counts as the nearest double, which below 2^53 is the integer itself.
       sumsIntegers =
           !source.type().isFloatingPoint()
+              && source.type() != FieldType.UNSIGNED_LONG
               && magnitude < 0x1p53
               && magnitude * (double) bounds.valueCount() < 0x1p62;
       units =

@@ -106,6 +106,10 @@ public record ValueSource(
       for (int i = 0; i < count; i++) {
         target[i] = NumericUtils.sortableIntToFloat((int) values[i]) + 0.0;
       }
+    } else if (type == FieldType.UNSIGNED_LONG) {
+      for (int i = 0; i < count; i++) {
+        target[i] = type.decodeDouble(values[i]);
+      }
     } else {
       for (int i = 0; i < count; i++) {
         target[i] = (double) values[i];

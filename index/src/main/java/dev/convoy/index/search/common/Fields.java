@@ -98,7 +98,8 @@ public final class Fields {
     if (!types.stream().allMatch(FieldType::isStoredAsLong)) {
       return FieldType.KEYWORD;
     }
-    if (types.stream().anyMatch(FieldType::isFloatingPoint)) {
+    if (types.stream().anyMatch(FieldType::isFloatingPoint)
+        || types.contains(FieldType.UNSIGNED_LONG)) {
       return FieldType.DOUBLE;
     }
     return types.contains(FieldType.DATE) ? FieldType.DATE : FieldType.LONG;

@@ -39,6 +39,8 @@ public record ValueParser(long nowMillis, ZoneId zone, @Nullable DateFormat form
         yield BigDecimal.valueOf(
             type.decodeDouble(stored) == 0 ? type.encodeDouble(roundUp ? 0.0 : -0.0) : stored);
       }
+      case UNSIGNED_LONG ->
+          Options.parseDecimal(field.name(), text).add(BigDecimal.valueOf(Long.MIN_VALUE));
       default -> Options.parseDecimal(field.name(), text);
     };
   }

@@ -9,11 +9,15 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Sort values and bucket keys: a Long, Float, Double, String or {@link IpAddress}. */
+/**
+ * Sort values and bucket keys: a Long, Float, Double, BigInteger above any long, String or {@link
+ * IpAddress}.
+ */
 public final class Values {
   private static final int NULL_TAG = 0;
   private static final int LONG_TAG = 1;
@@ -21,6 +25,7 @@ public final class Values {
   private static final int DOUBLE_TAG = 3;
   private static final int STRING_TAG = 4;
   private static final int IP_TAG = 5;
+  private static final int UNSIGNED_TAG = 6;
 
   private Values() {}
 
@@ -32,7 +37,9 @@ public final class Values {
     if (type == FieldType.DOUBLE) {
       return type.decodeDouble(storedValue);
     }
-    return storedValue;
+    return type == FieldType.UNSIGNED_LONG
+        ? FieldType.decodeUnsigned(storedValue)
+        : (Number) storedValue;
   }
 
   /** Returns the value that a term of a keyword column of this type represents. */
@@ -48,7 +55,7 @@ public final class Values {
   /** Like {@link #decode}, but equal numbers of different types become equal objects. */
   public static Number decodeKey(FieldType type, long storedValue) {
     if (!type.isFloatingPoint()) {
-      return storedValue;
+      return decode(type, storedValue);
     }
     double value = type.decodeDouble(storedValue);
     if (value == (double) (long) value) {
@@ -85,6 +92,9 @@ public final class Values {
     }
     if (left instanceof Number first && right instanceof Number second) {
       int order = Double.compare(first.doubleValue(), second.doubleValue());
+      if (order == 0 && (first instanceof BigInteger || second instanceof BigInteger)) {
+        return toDecimal(first).compareTo(toDecimal(second));
+      }
       // A long above 2^53 can round to a double that it does not equal.
       return order == 0 && (first instanceof Long || second instanceof Long)
           ? Long.compare(first.longValue(), second.longValue())
@@ -107,6 +117,10 @@ public final class Values {
       case Long number -> {
         output.writeByte(LONG_TAG);
         output.writeZigZag(number);
+      }
+      case BigInteger number -> {
+        output.writeByte(UNSIGNED_TAG);
+        output.writeLong(number.longValue() + Long.MIN_VALUE);
       }
       case Number number -> {
         output.writeByte(number instanceof Float ? FLOAT_TAG : DOUBLE_TAG);
@@ -137,6 +151,7 @@ public final class Values {
       case LONG_TAG -> input.readZigZag();
       case FLOAT_TAG -> (float) readDouble(input);
       case DOUBLE_TAG -> readDouble(input);
+      case UNSIGNED_TAG -> FieldType.decodeUnsigned(input.readLong());
       case STRING_TAG -> input.readString();
       case IP_TAG -> new IpAddress(input.readString());
       default -> throw new CorruptDataException("unknown value tag " + tag);
@@ -155,10 +170,27 @@ public final class Values {
     switch (value) {
       case null -> json.writeNull();
       case Long number -> json.writeNumber(number.longValue());
+      case BigInteger number -> json.writeNumber(number);
       case Float number -> json.writeNumber(number.floatValue());
       case Double number -> json.writeNumber(number.doubleValue());
       default -> json.writeString(value.toString());
     }
+  }
+
+  /** Returns the form of an integer from 0 to 2^64 - 1 that {@link #decode} gives, or null. */
+  public static @Nullable Number findUnsigned(BigDecimal number) {
+    BigInteger integer = number.toBigInteger();
+    return number.signum() >= 0
+            && integer.bitLength() <= Long.SIZE
+            && number.compareTo(new BigDecimal(integer)) == 0
+        ? FieldType.decodeUnsigned(integer.longValue() + Long.MIN_VALUE)
+        : null;
+  }
+
+  private static BigDecimal toDecimal(Number number) {
+    return number instanceof Float || number instanceof Double
+        ? new BigDecimal(number.doubleValue())
+        : new BigDecimal(number.toString());
   }
 
   private static int compareCodePoints(String left, String right) {

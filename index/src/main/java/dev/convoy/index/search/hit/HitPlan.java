@@ -160,7 +160,7 @@ public final class HitPlan {
       return null;
     }
     FieldType type = field.type();
-    if (type != FieldType.KEYWORD && !type.isIntegral() && !type.isFloatingPoint()) {
+    if (type != FieldType.KEYWORD && !type.isNumber()) {
       throw Fields.createTypeError(field, "collapse");
     }
     return field;

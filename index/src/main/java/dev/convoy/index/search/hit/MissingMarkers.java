@@ -45,6 +45,7 @@ final class MissingMarkers {
       case KEYWORD, TEXT, IP -> null;
       case GEO_POINT -> Double.POSITIVE_INFINITY;
       case FLOAT, DOUBLE -> isLargest ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+      case UNSIGNED_LONG -> FieldType.decodeUnsigned(getLongMarker());
       case LONG, DATE -> getLongMarker();
       default -> getIntegerMarker();
     };
@@ -87,7 +88,10 @@ final class MissingMarkers {
 
   private boolean equalsOtherMarker(long value) {
     return (acceptsIntegerMarker && value == getIntegerMarker())
-        || (type != FieldType.LONG && type != FieldType.DATE && value == getLongMarker());
+        || (type != FieldType.LONG
+            && type != FieldType.DATE
+            && type != FieldType.UNSIGNED_LONG
+            && value == getLongMarker());
   }
 
   private long getIntegerMarker() {

@@ -9,6 +9,7 @@ import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.regex.Pattern;
 import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.geo.Polygon;
 import org.apache.lucene.geo.Rectangle;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
@@ -67,6 +69,31 @@ public final class GeoQueries {
         new ValueQuery(
             name, createBoxPredicate(box), chooseByLayout(name, box, pointQuery, docValuesQuery));
     return applyClauseOptions(type, clause, lookup, query);
+  }
+
+  static Query compilePolygon(JsonNode body, FieldLookup lookup) {
+    String type = "geo_polygon";
+    FieldClause clause = parseClause(type, body);
+    String name = lookup.getMapping().resolveColumn(clause.field());
+    List<JsonNode> points =
+        Options.toList(
+            Options.parse(type, clause.options().require(clause.field()), "points").get("points"));
+    SearchLimits.checkLimit("[points] length", points.size(), SearchLimits.MAX_CLAUSE_COUNT);
+    List<GeoPoint> ring = new ArrayList<>(points.stream().map(GeoPoint::parse).toList());
+    if (!ring.isEmpty() && !ring.getFirst().equals(ring.getLast())) {
+      ring.add(ring.getFirst());
+    }
+    var polygon =
+        new Polygon(
+            ring.stream().mapToDouble(GeoPoint::latitude).toArray(),
+            ring.stream().mapToDouble(GeoPoint::longitude).toArray());
+    DeferredQuery.SegmentResolver resolver =
+        chooseByLayout(
+            name,
+            Rectangle.fromPolygon(new Polygon[] {polygon}),
+            LatLonPoint.newPolygonQuery(name, polygon),
+            LatLonDocValuesField.newSlowPolygonQuery(name, polygon));
+    return applyClauseOptions(type, clause, lookup, new DeferredQuery(name, _ -> resolver));
   }
 
   static Query compileDistance(JsonNode body, FieldLookup lookup) {

@@ -127,6 +127,11 @@ public final class QueryCompiler {
       case "range" -> termQueries.compileRange(body);
       case "exists" -> termQueries.compileExists(body);
       case "prefix", "wildcard" -> termQueries.compilePattern(type, body);
+      case "fuzzy" -> termQueries.compileFuzzy(body);
+      case "regexp" -> termQueries.compileRegexp(body);
+      case "match_phrase_prefix" -> textQueries.compilePhrasePrefix(body);
+      case "simple_query_string" -> SimpleQueryCompiler.compile(body, termQueries);
+      case "geo_polygon" -> GeoQueries.compilePolygon(body, lookup);
       case "match" -> textQueries.compileMatch(body);
       case "match_phrase" -> textQueries.compileMatchPhrase(body);
       case "multi_match" -> textQueries.compileMultiMatch(body);

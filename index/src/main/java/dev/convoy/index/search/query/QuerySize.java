@@ -35,6 +35,7 @@ public final class QuerySize {
           (long) TERM_BYTES
               * switch (query) {
                 case PhraseQuery phrase -> phrase.getTerms().length;
+                case PhrasePrefixQuery phrase -> phrase.countTerms();
                 case BooleanQuery bool -> bool.clauses().size();
                 default -> 1;
               };

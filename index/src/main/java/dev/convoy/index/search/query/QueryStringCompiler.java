@@ -18,6 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.queryparser.classic.QueryParser;
+import org.apache.lucene.queryparser.classic.Token;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -26,6 +27,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -56,6 +58,9 @@ final class QueryStringCompiler extends QueryParser {
 
   /** The field that the parser reports for a term without one. No mapped field is blank. */
   private static final String DEFAULT_FIELD = "";
+
+  /** Stands for a tilde without a number. */
+  private static final int AUTO_DISTANCE = 3;
 
   private static final String EXISTS_FIELD = "_exists_";
   private static final Pattern ERROR_POSITION = Pattern.compile(" at line \\d+, column \\d+");
@@ -212,13 +217,29 @@ final class QueryStringCompiler extends QueryParser {
   }
 
   @Override
-  protected Query getFuzzyQuery(String field, String text, float similarity) {
-    throw Options.createError("[query_string] does not support the fuzzy term [" + text + "~]");
+  protected float getFuzzyDistance(Token token, String text) {
+    return token.image.length() == 1
+        ? AUTO_DISTANCE
+        : Math.min(2, super.getFuzzyDistance(token, text));
   }
 
   @Override
-  protected Query getRegexpQuery(String field, String text) {
-    throw Options.createError("[query_string] does not support the regexp [/" + text + "/]");
+  protected @Nullable Query getFuzzyQuery(String field, String text, float distance) {
+    if (distance != (int) distance) {
+      throw Options.createError("the distance of the fuzzy term [" + text + "] must be 0, 1 or 2");
+    }
+    Fuzziness fuzziness =
+        distance == AUTO_DISTANCE ? Fuzziness.AUTO : Fuzziness.ofEdits((int) distance);
+    return combineLenientFields(
+        field, name -> terms.createFuzzy(name, normalizeTerm(name, text), fuzziness));
+  }
+
+  @Override
+  protected @Nullable Query getRegexpQuery(String field, String text) {
+    // Leniency must not hide a malformed expression.
+    var _ = RegularExpressions.compilePattern("regexp", text, RegExp.ALL, 0);
+    return combineLenientFields(
+        field, name -> terms.createRegexp(name, normalizeTerm(name, text), RegExp.ALL, 0));
   }
 
   @Override
@@ -344,9 +365,6 @@ final class QueryStringCompiler extends QueryParser {
   }
 
   private String normalizeTerm(String name, String text) {
-    MappedField mapped = terms.lookup().getMapping().findField(name);
-    return mapped == null || mapped.type() != FieldType.TEXT
-        ? text
-        : mode.selectAnalyzer(mapped).normalize(name, text).utf8ToString();
+    return texts.normalizeTerm(name, text, mode);
   }
 }

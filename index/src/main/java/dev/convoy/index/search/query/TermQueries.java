@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.Term;
@@ -39,6 +40,7 @@ import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -118,6 +120,84 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
     String pattern = type.equals("prefix") ? escapeWildcards(value) + "*" : value;
     boolean ignoreCase = options.getBoolean("case_insensitive", false);
     return QueryCompiler.applyBoost(createWildcard(clause.field(), pattern, ignoreCase), options);
+  }
+
+  Query compileFuzzy(JsonNode body) {
+    var clause =
+        FieldClause.parse(
+            "fuzzy",
+            body,
+            "value",
+            "fuzziness",
+            "prefix_length",
+            "max_expansions",
+            "transpositions",
+            "boost");
+    Options options = clause.options();
+    return QueryCompiler.applyBoost(
+        createFuzzy(
+            clause.field(), options.getString("value"), Fuzziness.parse(options, "transpositions")),
+        options);
+  }
+
+  /** Java clients always send the last two options. The limit on states is fixed. */
+  Query compileRegexp(JsonNode body) {
+    var clause =
+        FieldClause.parse(
+            "regexp",
+            body,
+            "value",
+            "flags",
+            "case_insensitive",
+            "boost",
+            "flags_value",
+            "max_determinized_states");
+    Options options = clause.options();
+    boolean hasAllSyntax =
+        options.getChoice("flags", "all", "none").equals("all")
+            && switch (options.getCount("flags_value", RegExp.ALL)) {
+              case RegExp.ALL, 0xFFFF, 0x100FF -> true;
+              case RegExp.NONE -> false;
+              default -> throw Options.createError("[flags_value] must select all or no syntax");
+            };
+    return QueryCompiler.applyBoost(
+        createRegexp(
+            clause.field(),
+            options.getString("value"),
+            hasAllSyntax ? RegExp.ALL : RegExp.NONE,
+            options.getBoolean("case_insensitive", false) ? RegExp.CASE_INSENSITIVE : 0),
+        options);
+  }
+
+  Query createRegexp(String name, String pattern, int syntaxFlags, int matchFlags) {
+    return createAutomaton(
+        name,
+        "regexp",
+        pattern,
+        text -> RegularExpressions.compilePattern("regexp", text, syntaxFlags, matchFlags));
+  }
+
+  /** Every close term scores alike, and the exact one adds its own score. */
+  Query createFuzzy(String name, String text, Fuzziness fuzziness) {
+    Query close = createAutomaton(name, "fuzzy", text, fuzziness::createAutomaton);
+    return new BooleanQuery.Builder()
+        .add(close, Occur.MUST)
+        .add(createTerm(name, text, false), Occur.SHOULD)
+        .build();
+  }
+
+  private Query createAutomaton(
+      String name, String operation, String text, Function<String, Automaton> compiler) {
+    MappedField field = findSearchableField(name);
+    if (field == null) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    if (field.type() != FieldType.KEYWORD && field.type() != FieldType.TEXT) {
+      throw Fields.createTypeError(field, operation);
+    }
+    var codec = new TermCodec(field);
+    return size.addQuery(
+        codec.createPattern(operation + ":" + text, compiler.apply(codec.normalize(text)), false));
   }
 
   /** Returns null for an unmapped field. Throws if the field's values are not indexed. */

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Queries whose text is analyzed. On a field of another type than text they are term queries.
- * Options for fuzzy terms and synonyms, which Java clients always send, have nothing to act on.
+ * Queries whose text is analyzed. On a field of another type than text they are term queries. The
+ * option for synonyms, which Java clients always send, has nothing to act on.
  */
 record TextQueries(TermQueries terms) {
   /**
@@ -84,6 +84,7 @@ record TextQueries(TermQueries terms) {
             "match",
             body,
             "query",
+            "fuzziness",
             "operator",
             "minimum_should_match",
             "analyzer",
@@ -107,6 +108,23 @@ record TextQueries(TermQueries terms) {
     return compileFields(Map.of(clause.field(), 1f), options, mode, 0);
   }
 
+  Query compilePhrasePrefix(JsonNode body) {
+    var clause =
+        FieldClause.parse(
+            "match_phrase_prefix",
+            body,
+            "query",
+            "slop",
+            "max_expansions",
+            "analyzer",
+            "zero_terms_query",
+            "boost");
+    Options options = clause.options();
+    var mode = MatchMode.parse(options, "operator", false);
+    return compileFields(
+        Map.of(clause.field(), 1f), options, 0, name -> createPhrasePrefix(name, options, mode));
+  }
+
   Query compileMultiMatch(JsonNode body) {
     Options options =
         Options.parse(
@@ -121,21 +139,34 @@ record TextQueries(TermQueries terms) {
             "lenient",
             "slop",
             "tie_breaker",
+            "fuzziness",
             "zero_terms_query",
             "boost",
             "prefix_length",
             "max_expansions",
             "fuzzy_transpositions",
             "auto_generate_synonyms_phrase_query");
-    String type = options.getChoice("type", "best_fields", "most_fields", "phrase");
+    String type =
+        options.getChoice("type", "best_fields", "most_fields", "phrase", "phrase_prefix");
+    if (options.has("fuzziness") && type.startsWith("phrase")) {
+      throw Options.createError("[fuzziness] does not apply to a phrase");
+    }
     List<String> listed = options.getStrings("fields");
     List<String> patterns = listed.isEmpty() ? List.of("*") : listed;
     var mode = MatchMode.parse(options, "operator", patterns.contains("*"));
-    return compileFields(
-        expandFields(patterns, options.getBoolean("lenient", false)),
-        options,
-        type.equals("phrase") ? mode.toPhrase(options.getCount("slop", 0)) : mode,
-        (float) options.getDouble("tie_breaker", type.equals("most_fields") ? 1 : 0));
+    Map<String, Float> boosts = expandFields(patterns, options.getBoolean("lenient", false));
+    float tieBreaker = (float) options.getDouble("tie_breaker", type.equals("most_fields") ? 1 : 0);
+    return type.equals("phrase_prefix")
+        ? compileFields(
+            boosts,
+            options,
+            tieBreaker,
+            name -> mode.applyLeniency(() -> createPhrasePrefix(name, options, mode)))
+        : compileFields(
+            boosts,
+            options,
+            type.equals("phrase") ? mode.toPhrase(options.getCount("slop", 0)) : mode,
+            tieBreaker);
   }
 
   /** Returns the boost of each field that a pattern such as {@code sensor.*^2} names. */
@@ -281,13 +312,73 @@ record TextQueries(TermQueries terms) {
   private Query compileFields(
       Map<String, Float> boosts, Options options, MatchMode mode, float tieBreaker) {
     String text = getQueryText(options);
+    Fuzziness fuzziness =
+        options.has("fuzziness") ? Fuzziness.parse(options, "fuzzy_transpositions") : null;
+    return compileFields(
+        boosts,
+        options,
+        tieBreaker,
+        name ->
+            fuzziness == null
+                ? createMatch(name, text, mode)
+                : mode.applyLeniency(() -> createFuzzyMatch(name, text, mode, fuzziness)));
+  }
+
+  private @Nullable Query createFuzzyMatch(
+      String name, String text, MatchMode mode, Fuzziness fuzziness) {
+    MappedField field = terms.lookup().getMapping().findField(name);
+    List<String> tokens =
+        field != null && (field.type() == FieldType.TEXT || mode.analyzer != null)
+            ? analyzeText(mode.selectAnalyzer(field), name, text)
+            : List.of(text);
+    // The wrapper keeps minimum_should_match from the clauses of a single token.
+    return combineClauses(
+        tokens.stream()
+            .<Query>map(
+                token ->
+                    new DisjunctionMaxQuery(List.of(terms.createFuzzy(name, token, fuzziness)), 0))
+            .toList(),
+        mode.operator);
+  }
+
+  private @Nullable Query createPhrasePrefix(String name, Options options, MatchMode mode) {
+    MappedField field = TermQueries.findSearchableField(terms.lookup().getMapping(), name);
+    if (field == null) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    if (field.type() != FieldType.TEXT) {
+      throw Fields.createTypeError(field, "a phrase prefix");
+    }
+    Query query =
+        PhrasePrefixQuery.create(
+            mode.selectAnalyzer(field),
+            field.columnName(),
+            getQueryText(options),
+            options.getCount("slop", 0),
+            Math.max(1, options.getCount("max_expansions", 50)));
+    return query == null ? null : terms.size().addQuery(query);
+  }
+
+  /** Applies the character filters of a text field's analyzer, as for a pattern. */
+  String normalizeTerm(String name, String text, MatchMode mode) {
+    MappedField mapped = terms.lookup().getMapping().findField(name);
+    return mapped == null || mapped.type() != FieldType.TEXT
+        ? text
+        : mode.selectAnalyzer(mapped).normalize(name, text).utf8ToString();
+  }
+
+  private Query compileFields(
+      Map<String, Float> boosts,
+      Options options,
+      float tieBreaker,
+      Function<String, @Nullable Query> factory) {
     boolean emptyMatchesAll = options.getChoice("zero_terms_query", "none", "all").equals("all");
     Query query =
         combineFields(
             boosts,
             tieBreaker,
             name -> {
-              Query match = createMatch(name, text, mode);
+              Query match = factory.apply(name);
               if (match == null) {
                 return emptyMatchesAll ? MatchAllDocsQuery.INSTANCE : null;
               }

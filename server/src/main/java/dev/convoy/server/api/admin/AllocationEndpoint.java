@@ -48,7 +48,9 @@ record AllocationEndpoint(MetadataService metadata, CopyClient copies) {
         .thenApply(
             reports -> {
               Map<ShardId, List<CopyReport>> reportsByShard =
-                  reports.stream().filter(copy -> !Health.isAutomaticReplica(state, copy)).collect(Collectors.groupingBy(CopyReport::shardId));
+                  reports.stream()
+                      .filter(copy -> !Health.isAutomaticReplica(state, copy))
+                      .collect(Collectors.groupingBy(CopyReport::shardId));
               for (IndexInfo index : indices) {
                 for (int shard = 0; shard < index.getShardCount(); shard++) {
                   var shardId = new ShardId(index.getUuid(), shard);
