@@ -89,7 +89,7 @@ class RejectedRequestTest {
   /** These routes act on nodes, copies or the cluster's role, which are not part of the catalog. */
   private static final Pattern OTHER_ROUTE =
       Pattern.compile(
-          "/_nodes/.*|/_failover/(?!group).*|/_cluster/controllers.*|.*/_(flush|refresh|forcemerge|repair)");
+          "/_(nodes|tasks)/.*|/_failover/(?!group).*|/_cluster/controllers.*|.*/_(flush|refresh|forcemerge|repair)");
 
   private static final List<String> CATALOG_PATHS =
       List.of(

@@ -92,6 +92,10 @@ public final class AliasEndpoints {
   private RestResponse resolveNames(RestRequest request) {
     ClusterState state = metadata.getState();
     NameExpression expression = NameExpression.parse(request.getParameter("target"));
+    request.getList("target").stream()
+        .filter(name -> !name.contains("*") && !name.startsWith("-") && !name.equals("_all"))
+        .filter(name -> state.findResource(Resource.Kind.ALIAS, name) == null)
+        .forEach(request::checkAccess);
     ObjectNode output = Json.MAPPER.createObjectNode();
     ArrayNode indices = output.putArray("indices");
     ArrayNode aliases = output.putArray("aliases");
