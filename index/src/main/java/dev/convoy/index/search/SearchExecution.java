@@ -240,7 +240,7 @@ public final class SearchExecution {
       public void runPart(int part) {
         ShardTask task = selected.get(part);
         long countBefore = sliceQueue.getAddedCount();
-        task.isCollected = !task.plan.canSkipHits();
+        task.isCollected = !task.plan.canSkipHits() && task.plan.postFilterPlan() == null;
         ShardSearch.Goal goal = task.isCollected ? ShardSearch.Goal.BOTH : ShardSearch.Goal.MATCHES;
         ShardResult result =
             runSearch(task, goal, sliceQueue, countLimit - sliceMatchCount.get(), totalCount);
@@ -274,11 +274,17 @@ public final class SearchExecution {
     ShardResult result = task.result;
     SearchPlan postFilterPlan = task.plan.postFilterPlan();
     if (postFilterPlan != null) {
-      result = result != null ? result : runSearch(task, ShardSearch.Goal.MATCHES, 0, totalCount);
+      result =
+          result != null ? result : runSearch(task, ShardSearch.Goal.MATCHES, queue, 0, totalCount);
       var hits = new ShardTask(task.snapshot, task.layout, postFilterPlan, null);
       result =
           new ShardResult(
-              runSearch(hits, ShardSearch.Goal.BOTH, request.countLimit() - matchCount, totalCount)
+              runSearch(
+                      hits,
+                      ShardSearch.Goal.BOTH,
+                      queue,
+                      request.countLimit() - matchCount,
+                      totalCount)
                   .matchCount(),
               result.aggregations());
     } else if (result == null) {
