@@ -14,6 +14,8 @@ START_MS, HOUR_MS, DAY_MS = 1_798_761_600_000, 3_600_000, 86_400_000
 BULK_SIZE = 4000
 LOG_BULK_COUNT, LOG_STEP_MS = 1000, 60
 LOG_END_MS = START_MS + LOG_BULK_COUNT * BULK_SIZE * LOG_STEP_MS
+LIVE_BULK_COUNT = 250
+LIVE_END_MS = START_MS + LIVE_BULK_COUNT * BULK_SIZE * LOG_STEP_MS
 STREAM_COUNT, GENERATION_COUNT, BULKS_PER_GENERATION = 12, 24, 3
 PARCEL_BULK_COUNT, PARCEL_STEP_MS = 400, 100
 CUSTOMER_COUNT, TAG_COUNT = 200_000, 300
@@ -99,10 +101,12 @@ def generate_parcels(_stream: int, _generation: int, bulk_index: int) -> Iterato
         yield json.dumps(document, separators=(",", ":"))
 
 
+LOG_FIELD_TYPES = {"@timestamp": "date", "service": "keyword", "host": "keyword", "path": "keyword", "session": "keyword",
+                   "client_ip": "ip", "status": "integer", "bytes": "long", "duration": "double", "message": "text"}
 DATA_SETS = {
-    "logs": DataSet({"@timestamp": "date", "service": "keyword", "host": "keyword", "path": "keyword", "session": "keyword",
-                     "client_ip": "ip", "status": "integer", "bytes": "long", "duration": "double", "message": "text"},
-                    "session", ["logs"], 1, LOG_BULK_COUNT, generate_logs),
+    "logs": DataSet(LOG_FIELD_TYPES, "session", ["logs"], 1, LOG_BULK_COUNT, generate_logs),
+    # Its searches are timed while writer.py adds the following events.
+    "live": DataSet(LOG_FIELD_TYPES, "session", ["live"], 1, LIVE_BULK_COUNT, generate_logs),
     "fleet": DataSet({"@timestamp": "date", "shipment_id": "keyword", "event_type": "keyword", "depot": "keyword", "carrier": "keyword",
                       "vehicle_id": "keyword", "delay_minutes": "integer", "temperature": "double", "odometer_km": "double"},
                      "shipment_id", [f"fleet-{stream:02}" for stream in range(STREAM_COUNT)], GENERATION_COUNT, BULKS_PER_GENERATION,

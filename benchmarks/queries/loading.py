@@ -17,7 +17,7 @@ OPENSEARCH_STATES = ("unsealed", "sealed")
 
 
 def create_template(port: int, is_convoy: bool, name: str, state: str) -> None:
-    settings = {"number_of_shards": 1, "number_of_replicas": 0, "refresh_interval": "30s"}
+    settings = {"number_of_shards": 1, "number_of_replicas": 0, "refresh_interval": "1s" if name == "live" else "30s"}
     if is_convoy:
         settings["index.compaction.seal_delay"] = "30d"
     if state == "sorted":

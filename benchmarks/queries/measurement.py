@@ -11,10 +11,9 @@ import time
 from typing import NamedTuple
 
 from client import Json, Response, open_connection, send_request
-from shapes import draw_search
+from shapes import CHECKED_REQUEST_COUNT, draw_search, get_data_set_name
+from writer import write_continuously
 
-# Requests 0 to 3 of each shape have their answers checked.
-CHECKED_REQUEST_COUNT = 4
 MIN_REQUEST_COUNT, MAX_REQUEST_COUNT = 5, 2000
 
 
@@ -46,8 +45,9 @@ def fetch_answers(port: int, scenario: Scenario, shape: str) -> list[Json]:
 def measure_latency(port: int, scenario: Scenario, shape: str, seconds: float) -> float:
     """Returns the median milliseconds of one client."""
     latencies: list[float] = []
-    first_index, deadline = draw_first_request_index(), time.monotonic() + seconds
-    with contextlib.closing(open_connection(port)) as connection:
+    writer = write_continuously(port, f"{scenario.state}-live") if get_data_set_name(shape) == "live" else contextlib.nullcontext()
+    with writer, contextlib.closing(open_connection(port)) as connection:
+        first_index, deadline = draw_first_request_index(), time.monotonic() + seconds
         while len(latencies) < MIN_REQUEST_COUNT or (len(latencies) < MAX_REQUEST_COUNT and time.monotonic() < deadline):
             latencies.append(send_search(connection, scenario, shape, first_index + len(latencies)).milliseconds)
     return statistics.median(latencies)

@@ -6,9 +6,11 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from client import Json
-from data_sets import (CITIES, CUSTOMER_COUNT, DAY_MS, HOUR_MS, LOG_END_MS, SERVICES, START_MS, STREAM_COUNT, VOCABULARY, format_customer,
-                       format_shipment)
+from data_sets import (CITIES, CUSTOMER_COUNT, DAY_MS, HOUR_MS, LIVE_END_MS, LOG_END_MS, SERVICES, START_MS, STREAM_COUNT, VOCABULARY,
+                       format_customer, format_shipment)
 
+# The first requests of each shape have their answers checked.
+CHECKED_REQUEST_COUNT = 4
 NEWEST_FIRST = [{"@timestamp": "desc"}]
 COUNT_ONLY = {"size": 0, "track_total_hits": True}
 
@@ -22,7 +24,7 @@ class Search(NamedTuple):
 class Literals:
     """The random values of one request."""
 
-    def __init__(self, seed: str) -> None:
+    def __init__(self, seed: str, is_checked: bool) -> None:
         self.draw = draw = random.Random(seed).randrange
         self.start = draw(START_MS, LOG_END_MS - 2 * DAY_MS)
         self.two_hours = build_range("@timestamp", self.start, self.start + 2 * HOUR_MS)
@@ -38,6 +40,8 @@ class Literals:
         self.stream = draw(STREAM_COUNT)
         self.one_stream = f"fleet-{self.stream:02}"
         self.city = CITIES[draw(len(CITIES))]
+        # A checked request leaves out the events that are written meanwhile, whose number differs between the systems.
+        self.until_now = build_range("@timestamp", day_start, LIVE_END_MS if is_checked else LOG_END_MS)
 
     def draw_word(self, first_rank: int, end_rank: int) -> str:
         return VOCABULARY[self.draw(first_rank, end_rank)]
@@ -194,12 +198,16 @@ SHAPES: dict[str, Callable[[Literals], Search]] = {
         "logs", v.two_days, aggs=build_terms("service", 12, build_terms("status", 7, build_metrics("duration", "avg", "max")))),
     "mixed: word with facets": lambda v: build_search(
         "logs", {"match": {"message": v.draw_word(20, 60)}}, size=10, aggs={**build_terms("service", 12), **build_terms("status", 7)}),
+    "live: newest of a host": lambda v: build_search("live", build_filter(v.until_now, v.host), sort=NEWEST_FIRST),
+    "live: path": lambda v: build_search("live", v.until_now, aggs=build_terms("path", 20)),
+    "live: host > distinct sessions": lambda v: build_search(
+        "live", build_filter(v.until_now, v.service), aggs=build_terms("host", 10, build_distinct("session"))),
 }
 
 
 def draw_search(shape: str, request_index: int) -> Search:
     """Returns the same search for the same arguments, so both systems get equal requests."""
-    return SHAPES[shape](Literals(f"{shape} {request_index}"))
+    return SHAPES[shape](Literals(f"{shape} {request_index}", request_index < CHECKED_REQUEST_COUNT))
 
 
 def get_data_set_name(shape: str) -> str:

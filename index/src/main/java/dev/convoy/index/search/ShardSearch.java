@@ -413,7 +413,7 @@ final class ShardSearch {
     boolean reverses = isSorted == request.hits().favorsOldDocuments();
     // With collapsed hits, the queue may never fill.
     if (!isInHitOrder || request.hits().collapseField() != null) {
-      batch.setDocuments(docs, count);
+      batch.setDistinctDocuments(docs, count);
       return hits.collectBatch(batch, reverses, queue) || !isInHitOrder;
     }
     for (int i = 0; i < count; i++) {

@@ -25,6 +25,8 @@ final class AggregationPass {
   /** The slices of a pass start with at most this fraction of the heap for searches. */
   private static final int MAX_HEAP_DIVISOR = 16;
 
+  private static final int DOCUMENTS_PER_MATCH = 4;
+  private static final int MAX_MATCH_COST = 16;
   private static final int BATCHES_PER_DEADLINE_CHECK = 8;
 
   private final List<Aggregator.Factory> factories;
@@ -57,7 +59,7 @@ final class AggregationPass {
     long bytesBefore = budget.getReservedBytes();
     var own = new Slice(budget);
     long stateBytes = Math.max(1, budget.getReservedBytes() - bytesBefore);
-    long matchCount = 0;
+    long cost = 0;
     for (DocumentSet matches : shard.listMatches()) {
       BitSet readers =
           own.aggregators.collectFromMetadata(matches, route.equals(Aggregator.Route.ROOT));
@@ -69,12 +71,12 @@ final class AggregationPass {
         own.collectPart(new Part(matches, matches.getStartDoc(), matches.getEndDoc(), readers));
       } else {
         addParts(matches, readers);
-        matchCount += matches.getCount();
+        cost += estimateCost(matches);
       }
     }
     long maxSliceCount =
         Math.min(
-            matchCount / (MIN_SLICE_MATCH_COUNT + stateBytes / STATE_BYTES_PER_MATCH),
+            cost / (MIN_SLICE_MATCH_COUNT + stateBytes / STATE_BYTES_PER_MATCH),
             budget.getLimitBytes() / MAX_HEAP_DIVISOR / stateBytes);
     int[] buckets = IntStream.range(0, scope.bucketCount()).toArray();
     try (SearchBudget sliceBudget = budget.createChild()) {
@@ -91,9 +93,18 @@ final class AggregationPass {
     return own.aggregators;
   }
 
+  /**
+   * Returns a number of dense matches that take as long. Sparse ones decode blocks for few values.
+   */
+  private static long estimateCost(DocumentSet matches) {
+    long span = (long) matches.getEndDoc() - matches.getStartDoc();
+    return Math.clamp(
+        span / DOCUMENTS_PER_MATCH, matches.getCount(), (long) MAX_MATCH_COST * matches.getCount());
+  }
+
   private void addParts(DocumentSet matches, BitSet readers) {
     long span = (long) matches.getEndDoc() - matches.getStartDoc();
-    long step = (span * PART_MATCH_COUNT / matches.getCount()) & -ColumnValues.BATCH_SIZE;
+    long step = (span * PART_MATCH_COUNT / estimateCost(matches)) & -ColumnValues.BATCH_SIZE;
     for (long start = matches.getStartDoc() & -ColumnValues.BATCH_SIZE;
         start < matches.getEndDoc();
         start += step) {

@@ -38,6 +38,9 @@ public final class CardinalityAggregator implements Aggregator {
   /** The marks of one segment are garbage before those of the next exist. */
   private long reservedMarkBytes;
 
+  /** Numbers mean the same in every segment and slice, so they are hashed once at the end. */
+  private @Nullable Marks numberMarks;
+
   /** Finds the hashes of each segment's terms once for all slices. */
   public static final class Plan implements Factory {
     private final ValueSource source;
@@ -46,6 +49,9 @@ public final class CardinalityAggregator implements Aggregator {
 
     /** By the ordinal of the leaf and the term id. */
     private final long[] @Nullable [] termHashes;
+
+    /** Null for terms. */
+    private final ValueSource.@Nullable Bounds numberBounds;
 
     private record CacheKey(Object segment, String field, FieldType type) {}
 
@@ -58,6 +64,8 @@ public final class CardinalityAggregator implements Aggregator {
       this.source = source;
       this.capacity = capacity;
       this.keyConverter = keyConverter;
+      numberBounds = source.type().isStoredAsTerm() ? null : source.findBounds(shard);
+
       termHashes = new long[shard.listLeaves().size()][];
       for (DocumentSet matches : shard.listMatches()) {
         termHashes[matches.getLeaf().ord] = findTermHashes(matches, shard);
@@ -106,8 +114,17 @@ public final class CardinalityAggregator implements Aggregator {
       return hashes;
     }
 
-    private LongUnaryOperator openHasher(LeafReaderContext leaf) {
-      Column column = source.findColumn(leaf);
+    private boolean hashesIntegers() {
+      return keyConverter == null
+          && source.type().isStoredAsLong()
+          && !source.type().isFloatingPoint();
+    }
+
+    private LongUnaryOperator openHasher(@Nullable LeafReaderContext leaf) {
+      if (hashesIntegers()) {
+        return HashSample::computeHash;
+      }
+      Column column = leaf == null ? null : source.findColumn(leaf);
       InvertedIndex.TermReader terms =
           column == null || column.terms() == null ? null : column.terms().openTermReader();
       var buffer = new ByteWriter(Long.SIZE);
@@ -130,6 +147,8 @@ public final class CardinalityAggregator implements Aggregator {
     this.scope = scope;
     this.samples =
         new BucketStates<>(() -> new HashSample(plan.capacity), STATE_BYTES, scope.budget());
+    ValueSource.Bounds bounds = plan.numberBounds;
+    numberMarks = bounds == null ? null : tryCreateMarks(bounds, scope.documentCount());
   }
 
   @Override
@@ -147,13 +166,26 @@ public final class CardinalityAggregator implements Aggregator {
         termHashes == null
             ? computed
             : id -> id < 0 ? computed.applyAsLong(id) : termHashes[(int) id];
-    ValueSource.Bounds bounds = plan.source.findBounds(leaf);
-    long span = bounds.maximum() - bounds.minimum();
-    long maxBitCount = Math.min(Integer.MAX_VALUE, (long) MAX_BITS_PER_MATCH * matches.getCount());
-    if (!bounds.isEmpty() && span >= 0 && span < maxBitCount / scope.bucketCount() - Long.SIZE) {
-      return new Marker(column, bounds.minimum(), (int) span + 1, hasher);
+    Marks shardMarks = numberMarks;
+    if (shardMarks != null) {
+      return batch -> shardMarks.markValues(batch, column);
     }
-    LongUnaryOperator cached = termHashes == null ? new HashCache(hasher) : hasher;
+    Marks marks = tryCreateMarks(plan.source.findBounds(leaf), matches.getCount());
+    if (marks != null) {
+      return new SegmentCollector() {
+        @Override
+        public void collectBatch(DocumentBatch batch) {
+          marks.markValues(batch, column);
+        }
+
+        @Override
+        public void finishSegment() {
+          marks.addHashes(hasher);
+        }
+      };
+    }
+    LongUnaryOperator cached =
+        termHashes == null && !plan.hashesIntegers() ? new HashCache(hasher) : hasher;
     return batch -> {
       int valueCount = column.readBatch(batch);
       long[] values = column.getValues();
@@ -180,6 +212,11 @@ public final class CardinalityAggregator implements Aggregator {
 
   @Override
   public void mergeSlice(Aggregator slice, int[] buckets) {
+    Marks added = ((CardinalityAggregator) slice).numberMarks;
+    // Marks need a known number of buckets, so all slices number those alike.
+    for (int word = 0; numberMarks != null && added != null && word < added.words.length; word++) {
+      numberMarks.words[word] |= added.words[word];
+    }
     samples.mergeSlice(
         ((CardinalityAggregator) slice).samples,
         buckets,
@@ -188,35 +225,47 @@ public final class CardinalityAggregator implements Aggregator {
 
   @Override
   public double getMetric(int bucket, MetricPath path) {
-    return samples.getState(bucket).estimateCount();
+    return getSample(bucket).estimateCount();
   }
 
   @Override
   public void writeTo(int bucket, ByteWriter output) {
-    samples.getState(bucket).writeTo(output);
+    getSample(bucket).writeTo(output);
   }
 
-  /** Marks each bucket's values, and hashes them once at the end of the segment. */
-  private final class Marker implements SegmentCollector {
-    private final ColumnValues column;
+  private HashSample getSample(int bucket) {
+    if (numberMarks != null) {
+      numberMarks.addHashes(plan.openHasher(null));
+      numberMarks = null;
+    }
+    return samples.getState(bucket);
+  }
+
+  /** Returns null if the bit sets would be large for {@code matchCount} documents. */
+  private @Nullable Marks tryCreateMarks(ValueSource.Bounds bounds, long matchCount) {
+    long span = bounds.maximum() - bounds.minimum();
+    long maxBitCount = Math.min(Integer.MAX_VALUE, MAX_BITS_PER_MATCH * matchCount);
+    return !bounds.isEmpty() && span >= 0 && span < maxBitCount / scope.bucketCount() - Long.SIZE
+        ? new Marks(bounds.minimum(), (int) span + 1)
+        : null;
+  }
+
+  /** A bit per bucket and value, so that each is hashed once. */
+  private final class Marks {
     private final long minimum;
     private final int wordCount;
-    private final LongUnaryOperator hasher;
     private final long[] words;
 
-    Marker(ColumnValues column, long minimum, int valueCount, LongUnaryOperator hasher) {
-      this.column = column;
+    Marks(long minimum, int valueCount) {
       this.minimum = minimum;
       this.wordCount = Math.ceilDiv(valueCount, Long.SIZE);
-      this.hasher = hasher;
       long byteCount = (long) Long.BYTES * wordCount * scope.bucketCount();
       scope.budget().reserveBytes(Math.max(0, byteCount - reservedMarkBytes));
       reservedMarkBytes = Math.max(byteCount, reservedMarkBytes);
       words = new long[wordCount * scope.bucketCount()];
     }
 
-    @Override
-    public void collectBatch(DocumentBatch batch) {
+    void markValues(DocumentBatch batch, ColumnValues column) {
       int valueCount = column.readBatch(batch);
       long[] values = column.getValues();
       long[] marks = words;
@@ -237,8 +286,7 @@ public final class CardinalityAggregator implements Aggregator {
       }
     }
 
-    @Override
-    public void finishSegment() {
+    void addHashes(LongUnaryOperator hasher) {
       long[] hashes = new long[Math.min(ColumnValues.BATCH_SIZE, Long.SIZE * wordCount)];
       for (int bucket = 0; bucket < scope.bucketCount(); bucket++) {
         boolean isFirstBatch = true;

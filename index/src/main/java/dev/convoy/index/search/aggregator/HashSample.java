@@ -5,6 +5,7 @@ import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.util.Arrays;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.LongsRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -16,6 +17,10 @@ import org.apache.lucene.util.StringHelper;
  */
 public final class HashSample {
   private static final int MIN_LENGTH = 8;
+
+  private static final long VALUE_BITS = 0x7F7F7F7F7F7F7F7FL;
+  private static final long MURMUR_FIRST = 0x87C37B91114253D5L;
+  private static final long MURMUR_SECOND = 0x4CF5AD432745937FL;
 
   private final int capacity;
   private long[] hashes = LongsRef.EMPTY_LONGS;
@@ -35,6 +40,25 @@ public final class HashSample {
     buffer.truncate(0);
     Values.write(buffer, key);
     return StringHelper.murmurhash3_x64_128(buffer.array(), 0, buffer.length(), 0)[0];
+  }
+
+  /**
+   * Returns {@link #computeHash(Object, ByteWriter)} of a {@link Long}, several times as fast. The
+   * encoded key has at most 11 bytes, so MurmurHash3 reduces to mixing two words.
+   */
+  static long computeHash(long key) {
+    long zigZag = BitUtil.zigZagEncode(key);
+    int groupCount = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(zigZag | 1), 7);
+    long low = Values.LONG_TAG | (Long.expand(zigZag, VALUE_BITS) << Byte.SIZE);
+    long high = Long.expand(zigZag >>> 49, VALUE_BITS);
+    // Byte 0 is the tag, and each byte of the varint but the last has its high bit set.
+    low |=
+        (~VALUE_BITS << Byte.SIZE)
+            & (-1L >>> (Long.SIZE - Byte.SIZE * Math.min(groupCount, Long.BYTES)));
+    high |= ~VALUE_BITS & ((1L << (Byte.SIZE * Math.max(0, groupCount - Long.BYTES))) - 1);
+    long first = (Long.rotateLeft(low * MURMUR_FIRST, 31) * MURMUR_SECOND) ^ (groupCount + 1);
+    long second = (Long.rotateLeft(high * MURMUR_SECOND, 33) * MURMUR_FIRST) ^ (groupCount + 1);
+    return mixBits(first + second) + mixBits(first + 2 * second);
   }
 
   public double estimateCount() {
@@ -95,6 +119,12 @@ public final class HashSample {
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       addHash(input.readLong(), budget);
     }
+  }
+
+  private static long mixBits(long bits) {
+    long mixed = (bits ^ (bits >>> 33)) * 0xFF51AFD7ED558CCDL;
+    mixed = (mixed ^ (mixed >>> 33)) * 0xC4CEB9FE1A85EC53L;
+    return mixed ^ (mixed >>> 33);
   }
 
   private void ensureLength(int length, SearchBudget budget) {

@@ -83,6 +83,12 @@ public final class DocumentBatch {
     isRange = true;
   }
 
+  /** Like {@link #setDocuments(int[], int)}, for documents that are not repeated. */
+  public void setDistinctDocuments(int[] newDocs, int newCount) {
+    setDocuments(newDocs, newCount);
+    isRange = newDocs[newCount - 1] - newDocs[0] == newCount - 1;
+  }
+
   public void setDocuments(int[] newDocs, int newCount) {
     docs = newDocs;
     firstDoc = newDocs[0];

@@ -19,8 +19,11 @@ import tools.jackson.core.JsonGenerator;
  * IpAddress}.
  */
 public final class Values {
+  /** The first byte of a written {@link Long}, which its zigzag varint follows. */
+  public static final int LONG_TAG = 1;
+
   private static final int NULL_TAG = 0;
-  private static final int LONG_TAG = 1;
+
   private static final int FLOAT_TAG = 2;
   private static final int DOUBLE_TAG = 3;
   private static final int STRING_TAG = 4;

@@ -35,6 +35,10 @@ public final class RankedCollector {
   private @Nullable ColumnValues groups;
 
   private long[] groupLimits = LongsRef.EMPTY_LONGS;
+
+  /** The groups of the segment that have no limit yet. */
+  private int unlimitedGroupCount;
+
   private long[] firstRanks = LongsRef.EMPTY_LONGS;
   private long[] secondRanks = LongsRef.EMPTY_LONGS;
   private boolean hasSecondRanks;
@@ -67,12 +71,17 @@ public final class RankedCollector {
       groups.setMissingValue(termCount);
       groupLimits = new long[termCount + 1];
       Arrays.fill(groupLimits, HitRanks.NO_LIMIT);
+      unlimitedGroupCount = termCount + 1;
+      if (column.documents().documentCount() == reader.maxDoc()) {
+        limitGroup(termCount, HitRanks.NO_RANK);
+      }
     }
   }
 
   /**
    * Offers each document to the queue of its bucket, backward if {@code reverses}. Returns false if
-   * the first key keeps the batch's last document out of its queue.
+   * the first key keeps the batch's last document, and any of this segment with a later value, out
+   * of its queue.
    */
   public boolean collectBatch(DocumentBatch batch, boolean reverses, IntFunction<HitQueue> queues)
       throws IOException {
@@ -91,10 +100,13 @@ public final class RankedCollector {
     for (int row = 0; request.needsScores() && row < count; row++) {
       queues.apply(batch.getBucket(row)).recordScore(scores.getScore(docs[row]));
     }
-    if (groups != null) {
+    boolean hasCandidates =
+        commonBucket == DocumentBatch.MIXED
+            || findMinimum(ranks, count) < firstLimits[commonBucket];
+    if (groups != null && hasCandidates) {
       var _ = groups.readBatch(batch);
     }
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; hasCandidates && i < count; i++) {
       int row = reverses ? count - 1 - i : i;
       int bucket = batch.getBucket(row);
       long rank = ranks[row];
@@ -107,6 +119,14 @@ public final class RankedCollector {
       }
     }
     return ranks[count - 1] < firstLimits[batch.getBucket(count - 1)];
+  }
+
+  private static long findMinimum(long[] ranks, int count) {
+    long minimum = HitRanks.NO_LIMIT;
+    for (int i = 0; i < count; i++) {
+      minimum = Math.min(minimum, ranks[i]);
+    }
+    return minimum;
   }
 
   private boolean mayEnterQueue(DocumentBatch batch, int row, int bucket) {
@@ -126,11 +146,24 @@ public final class RankedCollector {
       }
       case AFTER_GROUP -> {
         if (groups != null) {
-          groupLimits[(int) groups.getValues()[row]] = firstRanks[row];
+          limitGroup((int) groups.getValues()[row], firstRanks[row]);
         }
       }
       case BEFORE_PAGE -> pagedRank = firstRanks[row];
       case OFFERED -> {}
+    }
+  }
+
+  /** Once every group refuses a rank, the segment's later ranks need no group. */
+  private void limitGroup(int group, long rank) {
+    boolean wasUnlimited = groupLimits[group] == HitRanks.NO_LIMIT;
+    groupLimits[group] = rank;
+    if (wasUnlimited) {
+      unlimitedGroupCount--;
+    }
+    if (unlimitedGroupCount == 0 && (wasUnlimited || groupLimits.length <= Long.SIZE)) {
+      limits.firstLimits[0] =
+          Math.min(limits.firstLimits[0], Arrays.stream(groupLimits).max().orElseThrow());
     }
   }
 

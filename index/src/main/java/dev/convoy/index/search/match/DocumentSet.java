@@ -111,7 +111,7 @@ public final class DocumentSet implements Scores {
     var source = new Source(start, end);
     int[] buffer = new int[Math.clamp(count, Long.SIZE, ColumnValues.BATCH_SIZE)];
     for (int length; (length = source.readBatch(buffer, buffer.length)) > 0; ) {
-      batch.setDocuments(buffer, length);
+      batch.setDistinctDocuments(buffer, length);
       target.accept(batch);
     }
   }
