@@ -22,7 +22,8 @@ final class ResultCache {
   /** A larger key, which each shard's entry is charged for, would crowd out the results. */
   private static final int MAX_KEY_BYTES = 64 << 10;
 
-  private static final Pattern NOW = Pattern.compile("\\bnow\\b");
+  /** An escape sequence can spell the word too. */
+  private static final Pattern NOW = Pattern.compile("\\bnow\\b|\\\\");
 
   private final SearchPlan plan;
   private final SearchCache cache;

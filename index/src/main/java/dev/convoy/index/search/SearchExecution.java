@@ -15,6 +15,7 @@ import dev.convoy.index.search.hit.SortKey;
 import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -220,7 +222,10 @@ public final class SearchExecution {
     return task;
   }
 
-  /** Sets the results of {@code tasks}, and collects their hits unless few shards will have any. */
+  /**
+   * Sets the results of {@code tasks}, and collects their hits unless few shards will have any. It
+   * leaves the tasks for which the heap runs short, because one at a time they may fit.
+   */
   private void searchInSlices(List<ShardTask> tasks, int totalCount) {
     List<ShardTask> selected =
         tasks.stream()
@@ -229,6 +234,7 @@ public final class SearchExecution {
     long countLimit = request.countLimit() - matchCount;
     TopHits hitsSoFar = queue.toTopHits();
     var sliceMatchCount = new AtomicLong();
+    var isShortOfHeap = new AtomicBoolean();
     class Slice implements Slices.Slice {
       final HitQueue sliceQueue;
 
@@ -239,6 +245,20 @@ public final class SearchExecution {
       @Override
       public void runPart(int part) {
         ShardTask task = selected.get(part);
+        try {
+          if (!isShortOfHeap.get() && !budget.isHeapScarce()) {
+            searchTask(task);
+          }
+        } catch (ConvoyException failure) {
+          if (!failure.hasCode(ErrorCode.SEARCH_MEMORY_EXHAUSTED)) {
+            throw failure;
+          }
+          isShortOfHeap.set(true);
+          task.hasHits = true;
+        }
+      }
+
+      private void searchTask(ShardTask task) {
         long countBefore = sliceQueue.getAddedCount();
         task.isCollected = !task.plan.canSkipHits() && task.plan.postFilterPlan() == null;
         ShardSearch.Goal goal = task.isCollected ? ShardSearch.Goal.BOTH : ShardSearch.Goal.MATCHES;

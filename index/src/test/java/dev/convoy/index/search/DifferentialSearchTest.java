@@ -155,6 +155,19 @@ final class DifferentialSearchTest {
     assertLayoutsEqualReference("{'size':0,'aggs':{'a':{" + aggregation + "}}}");
   }
 
+  /** The pairs of both levels take about 20 MB at once. */
+  @Test
+  void nestedTermsOfManyValuesFitASmallHeapWithAndWithoutSlices() throws IOException {
+    String body =
+        "{'size':0,'aggs':{'a':{'terms':{'field':'tags','size':40},'aggs':{'b':{'terms':{'field':'price','size':2,'shard_size':2,'order':{'m.sum':'desc'}},'aggs':{'m':{'stats':{'field':'status'}}}}}}}}";
+    SearchableShard shard = layouts.get("merged");
+    String expected = search(shard, body, cachedAndSliced);
+
+    assertThat(search(shard, body, createResources(8 << 20, 0, IdleCores.NONE)))
+        .isEqualTo(expected);
+    assertThat(search(shard, body, createResources(8 << 20, 0, idleCores))).isEqualTo(expected);
+  }
+
   @Test
   void cachedOrdinalsStayRightWhileSegmentsAreAddedAndMerged(@TempDir Path directory)
       throws IOException {

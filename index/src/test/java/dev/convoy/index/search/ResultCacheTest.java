@@ -11,6 +11,8 @@ import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.ShardId;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +44,7 @@ final class ResultCacheTest {
       "'aggs':{'t':{'terms':{'field':'tag'},'aggs':{'s':{'sum':{'field':'count'}}}}}";
 
   private final SearchCache cache = new SearchCache(16 << 20);
+  private Runnable preemptionPoint = () -> {};
   private final List<SearchableShard> generations = new ArrayList<>();
 
   /** Runs each slice at once, so it takes all parts. */
@@ -152,6 +156,22 @@ final class ResultCacheTest {
   }
 
   @Test
+  void shardWhoseSliceRunsOutOfHeapIsSearchedAgain() throws IOException {
+    Thread searchingThread = Thread.currentThread();
+    var checkCount = new AtomicInteger();
+    preemptionPoint =
+        () -> {
+          if (!Thread.currentThread().equals(searchingThread)
+              && checkCount.incrementAndGet() % 20 == 0) {
+            throw new ConvoyException(ErrorCode.SEARCH_MEMORY_EXHAUSTED, "injected");
+          }
+        };
+
+    assertCacheChangesNothing("{'sort':{'count':'desc'},'size':30," + TAGS + "}");
+    assertThat(checkCount.get()).isGreaterThanOrEqualTo(20);
+  }
+
+  @Test
   void writesAndDeletionsAreVisibleAtOnce() throws IOException {
     String body = "{'size':0," + TAGS + "}";
     String before = assertCacheChangesNothing(body);
@@ -210,7 +230,7 @@ final class ResultCacheTest {
             new MemoryBudget("searches", 64 << 20),
             cache,
             usesCache ? idleCores : IdleCores.NONE,
-            () -> {});
+            preemptionPoint);
     List<SearchExecution.Shard> shards = new ArrayList<>();
     try (var budget =
         new SearchBudget(resources, System.nanoTime() + TimeUnit.HOURS.toNanos(1), () -> false)) {

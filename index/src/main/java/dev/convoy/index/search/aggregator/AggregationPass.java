@@ -2,9 +2,12 @@ package dev.convoy.index.search.aggregator;
 
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
+import dev.convoy.index.search.common.IdleCores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.Slices;
 import dev.convoy.index.search.match.DocumentSet;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,6 +36,7 @@ final class AggregationPass {
   private final Aggregator.Route route;
   private final Aggregator.Scope scope;
   private final List<Part> parts = new ArrayList<>();
+  private volatile boolean hasOtherSlices;
 
   /** {@code readers} are the positions of the aggregators that read this part. */
   private record Part(DocumentSet matches, int startDoc, int endDoc, BitSet readers) {}
@@ -51,10 +55,20 @@ final class AggregationPass {
       Aggregator.Route route,
       Aggregator.Scope scope)
       throws IOException {
-    return new AggregationPass(factories, route, scope).collectMatches(shard);
+    var pass = new AggregationPass(factories, route, scope);
+    try {
+      return pass.collectMatches(
+          shard, scope.budget().isHeapScarce() ? IdleCores.NONE : scope.budget().getIdleCores());
+    } catch (ConvoyException failure) {
+      if (!pass.hasOtherSlices || !failure.hasCode(ErrorCode.SEARCH_MEMORY_EXHAUSTED)) {
+        throw failure;
+      }
+      // The state of one slice may fit.
+      return new AggregationPass(factories, route, scope).collectMatches(shard, IdleCores.NONE);
+    }
   }
 
-  private Siblings collectMatches(ShardContext shard) throws IOException {
+  private Siblings collectMatches(ShardContext shard, IdleCores cores) throws IOException {
     SearchBudget budget = scope.budget();
     long bytesBefore = budget.getReservedBytes();
     var own = new Slice(budget);
@@ -85,8 +99,11 @@ final class AggregationPass {
               parts.size(),
               (int) maxSliceCount,
               own,
-              () -> new Slice(sliceBudget),
-              budget.getIdleCores())) {
+              () -> {
+                hasOtherSlices = true;
+                return new Slice(sliceBudget);
+              },
+              cores)) {
         own.aggregators.mergeSlice(slice.aggregators, buckets);
       }
     }

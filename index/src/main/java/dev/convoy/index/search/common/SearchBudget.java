@@ -92,6 +92,11 @@ public final class SearchBudget implements AutoCloseable {
     return resources.memory().getLimitBytes();
   }
 
+  /** Returns whether searches hold so much heap that none should take more to finish sooner. */
+  public boolean isHeapScarce() {
+    return resources.memory().getUsedBytes() > getLimitBytes() / 2;
+  }
+
   /** Returns the sum of this budget's reservations. */
   public synchronized long getReservedBytes() {
     return memory.getHeldBytes() - spareBytes;
