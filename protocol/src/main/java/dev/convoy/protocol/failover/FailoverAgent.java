@@ -2,7 +2,6 @@ package dev.convoy.protocol.failover;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.BootInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.FailoverMessage;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * call returned. Times come from one monotonic clock. Not thread-safe.
  */
 public final class FailoverAgent {
-  private final long startNanos;
+  private final BootWait bootWait;
   private final OwnGrant ownGrant;
   private final ElectionTimer timer;
   private final Peers peers;
@@ -40,6 +39,9 @@ public final class FailoverAgent {
   private @Nullable Election election;
   private long highestVotedEpoch;
   private long resumedAtNanos = Long.MIN_VALUE;
+
+  /** A booted member was told at this time that no vote of it counts here. */
+  private long minVoteRequestNanos = Long.MIN_VALUE;
 
   /** The grants that the previous leader gave up when it voted for this cluster. */
   private Grant releasedGrant = Grant.getDefaultInstance();
@@ -57,7 +59,7 @@ public final class FailoverAgent {
     } else if (isBoot) {
       CatalogMarks.beginInitialMark(transaction);
     }
-    startNanos = nowNanos;
+    bootWait = new BootWait(nowNanos);
     ownGrant = new OwnGrant(transaction.getCluster(), nowNanos);
     timer = new ElectionTimer(nowNanos);
     peers = new Peers(nowNanos);
@@ -132,6 +134,13 @@ public final class FailoverAgent {
         case SWITCHOVER -> fence.handleRequest(transaction, request, response, nowNanos);
         case STATUS, UNRECOGNIZED -> {}
       }
+      if (election == null
+          && promotion == null
+          && confirmedAtNanos != Long.MIN_VALUE
+          && BootWait.knowsNoRival(transaction.getCluster(), request)) {
+        response.setNoRivalAgeNanos(Math.max(0, nowNanos - confirmedAtNanos));
+        minVoteRequestNanos = nowNanos;
+      }
       if (request.getEpochsHash() != EpochProofs.computeHash(transaction.getCluster())) {
         response.addAllEpochs(transaction.getCluster().getLeadership().getEpochsList());
       }
@@ -160,6 +169,7 @@ public final class FailoverAgent {
       return;
     }
     ClusterInfo cluster = transaction.getCluster();
+    bootWait.recordResponse(request, response);
     if (response.getLeaseNanos() > 0) {
       leases.recordGrant(request, response);
     }
@@ -173,7 +183,7 @@ public final class FailoverAgent {
         promotion.recordResponse(response);
       }
     }
-    if (election != null) {
+    if (election != null && request.sentAtNanos() >= minVoteRequestNanos) {
       election.recordResponse(cluster, request, response);
       if (!response.getGranted()
           && request.message().getProposedEpoch() == election.getProposedEpoch()
@@ -192,7 +202,7 @@ public final class FailoverAgent {
   public List<PeerRequest> tick(Transaction transaction, long nowNanos, BooleanSupplier isBehind) {
     Completeness.trackLineage(transaction);
     Members.removeUnreachable(transaction);
-    advanceBootWait(transaction, nowNanos);
+    bootWait.advance(transaction, ownGrant, nowNanos);
     RoleChanges.applyBatch(transaction);
     ownGrant.removeIfExpired(transaction, nowNanos);
     fence.tick(transaction, nowNanos);
@@ -221,22 +231,6 @@ public final class FailoverAgent {
                   : request);
     }
     return peers.takeRequests();
-  }
-
-  /**
-   * A controller that takes over during the wait starts it again. The wait does not depend on the
-   * feature level, because a restored cluster may have granted at a higher one.
-   */
-  private void advanceBootWait(Transaction transaction, long nowNanos) {
-    long elapsedNanos = nowNanos - startNanos;
-    if (transaction.getCluster().getBoot().getWait() != BootInfo.Wait.NONE
-        && elapsedNanos >= WriteLease.READ_DURATION_NANOS) {
-      BootInfo.Wait wait =
-          elapsedNanos < WriteLease.DURATION_NANOS
-              ? BootInfo.Wait.WRITE_LEASES
-              : BootInfo.Wait.NONE;
-      transaction.updateCluster(cluster -> cluster.getBootBuilder().setWait(wait));
-    }
   }
 
   private void renewAuthority(Transaction transaction, long nowNanos) {

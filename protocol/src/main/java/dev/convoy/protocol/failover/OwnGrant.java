@@ -7,6 +7,7 @@ import dev.convoy.model.proto.Grant;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.state.Transaction;
 
 /**
@@ -74,6 +75,26 @@ final class OwnGrant {
       transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setGrant(stored));
     }
     return true;
+  }
+
+  /**
+   * Replaces the grant by a write lease for the current leader, which lasts until {@code
+   * untilNanos}.
+   */
+  void assumeGrantToLeader(Transaction transaction, long untilNanos) {
+    ClusterInfo current = transaction.getCluster();
+    Grant grant =
+        Grant.newBuilder()
+            .setHolder(current.getLeader())
+            .setHolderBootId(
+                Leadership.isLeader(current)
+                    ? Boots.getId(current.getBoot())
+                    : Members.getMember(current, current.getLeader()).getBoot().getId())
+            .setEpoch(current.getEpoch())
+            .setDurationNanos(WriteLease.DURATION_NANOS)
+            .build();
+    expiresAtNanos = Math.max(expiresAtNanos, untilNanos);
+    transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setGrant(grant));
   }
 
   /**

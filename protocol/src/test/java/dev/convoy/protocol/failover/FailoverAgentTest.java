@@ -175,15 +175,31 @@ class FailoverAgentTest {
   }
 
   @Test
-  void bootedLeaderWaitsOneLeaseAndKeepsItsEpoch() {
+  void bootedLeaderResumesEarlyIfEveryMemberRulesOutARival() {
     startGroup(3, 0);
     Region home = regions.get("home");
+
+    home.restartController(true);
+    runSeconds(3);
+    assertThat(home.getCluster()).matches(Leadership::isFenced);
+    runSeconds(4);
+
+    assertThat(home.isIncomplete()).isFalse();
+    assertAllFollow("home", 1);
+  }
+
+  @Test
+  void bootedLeaderWaitsOneLeaseForAnUnreachableMemberAndKeepsItsEpoch() {
+    startGroup(3, 0);
+    Region home = regions.get("home");
+    cutLinks.addAll(List.of(List.of("home", "west"), List.of("west", "home")));
 
     home.restartController(true);
     runSeconds(14);
     assertThat(home.getCluster())
         .matches(Leadership::isFenced)
         .matches(Completeness::mayLackWrites);
+    cutLinks.clear();
     runSeconds(3);
 
     assertThat(home.isIncomplete()).isFalse();
@@ -225,11 +241,12 @@ class FailoverAgentTest {
     isolate("home");
     runSeconds(20);
     regions.get("home").restartController(true);
-    cutLinks.clear();
+    cutLinks.removeIf(link -> !link.contains("west"));
 
     runSeconds(14);
     assertAllFollow("east", 2);
     assertThat(regions.get("east").isIncomplete()).isTrue();
+    cutLinks.clear();
     runSeconds(3);
     assertThat(regions.get("east").isIncomplete()).isFalse();
   }
