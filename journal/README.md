@@ -39,6 +39,8 @@ The [manual](../README.md#manual) describes today's.
 |---|---|
 | [region-failover](region-failover.md) | Electing a region |
 | [frozen-generations](frozen-generations.md) | Failovers and boots that skip unchanged generations |
+| [short-boot-wait](short-boot-wait.md) | Ending the wait after a boot once no member knows of a rival |
+| [reads-without-controllers](reads-without-controllers.md) | Which reads a node without the catalog lease answers, and when it refuses the others |
 | [forgetful-clusters](forgetful-clusters.md) | Leadership when a whole cluster can be restored |
 | [merge-by-origin](merge-by-origin.md) | Merging tails by origin |
 | [tail-recovery](tail-recovery.md) | The design that it replaced |

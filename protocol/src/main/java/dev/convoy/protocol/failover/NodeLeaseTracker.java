@@ -27,6 +27,12 @@ public final class NodeLeaseTracker {
   /** A Raft leader of a release without catalog leases answers this long after its replacement. */
   private static final long MAX_DEPOSED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Covers the replacement of a paused Raft leader, and exceeds the catalog lease. */
+  private static final long MAX_ELECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Exceeds a heartbeat's timeout, so a longer gap means that this process did not run. */
+  private static final long MAX_HEARTBEAT_GAP_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final VersionedTimes catalogFreshness = new VersionedTimes();
   private final VersionedTimes stateFreshness = new VersionedTimes();
 
@@ -41,6 +47,11 @@ public final class NodeLeaseTracker {
   private volatile long announcedEpoch;
   private volatile long revivedAtNanos = CopyStatus.NEVER;
   private volatile @Nullable NodeInfo ownNode;
+  private volatile long lastHeartbeatNanos = CopyStatus.NEVER;
+
+  /** Since when this process has been sending heartbeats without being offered a lease. */
+  private volatile long unleasedSinceNanos = CopyStatus.NEVER;
+
   private long leaderTerm;
   private long branchId;
   private long firstStateVersion;
@@ -82,6 +93,7 @@ public final class NodeLeaseTracker {
           sentAtNanos + WriteLease.discountClockDrift(-status.getCatalogAgeNanos()));
     }
     if (status.hasStateAgeNanos()) {
+      unleasedSinceNanos = Math.max(unleasedSinceNanos, sentAtNanos - status.getStateAgeNanos());
       stateFreshness.addTime(
           status.getStateVersion(),
           sentAtNanos + WriteLease.discountClockDrift(-status.getStateAgeNanos()));
@@ -96,6 +108,24 @@ public final class NodeLeaseTracker {
             && offered.expiresAtNanos() > lease.expiresAtNanos())) {
       lease = offered;
     }
+  }
+
+  /** Call it for each heartbeat, to any controller. */
+  public synchronized void recordHeartbeatSent(long nowNanos) {
+    if (lastHeartbeatNanos < nowNanos - MAX_HEARTBEAT_GAP_NANOS) {
+      unleasedSinceNanos = nowNanos;
+    }
+    lastHeartbeatNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether this node has lost its catalog lease for longer than an election explains, so
+   * that a read should not wait for the next one.
+   */
+  public boolean hasLostControllers(long nowNanos) {
+    return !hasCatalogLease(nowNanos) && stateFreshness.getReachedNanos() != CopyStatus.NEVER
+        && lastHeartbeatNanos >= nowNanos - MAX_HEARTBEAT_GAP_NANOS
+        && unleasedSinceNanos < nowNanos - MAX_ELECTION_NANOS;
   }
 
   /** Returns whether no Raft leader of a term above {@code raftTerm} has answered. */

@@ -24,6 +24,11 @@ public record FreshnessPromise(
     return maxStalenessNanos != Freshness.UNBOUNDED;
   }
 
+  /** Returns whether a node without the catalog lease may answer, from its last state. */
+  public boolean acceptsLastState() {
+    return allowsIncomplete && !limitsStaleness() && !waitsForLaggingCopy;
+  }
+
   /** The promise dates from the request's arrival, so a later check permits more staleness. */
   public FreshnessPromise addElapsedTime(long elapsedNanos) {
     return limitsStaleness()

@@ -153,6 +153,11 @@ public record ReadAdmission(
         promise);
   }
 
+  /** Returns whether this node has no catalog lease, or counts as dead. */
+  public boolean lacksLease() {
+    return minServingFreshAtNanos == Long.MAX_VALUE;
+  }
+
   /** Returns whether a copy must answer no read, because a refresh may have skipped this node. */
   public boolean mayLackRefreshedWrites(long copyStalenessNanos) {
     return computeFreshAtNanos(copyStalenessNanos) < minServingFreshAtNanos;
@@ -189,6 +194,9 @@ public record ReadAdmission(
       boolean isFlagged,
       boolean mayLackFlag,
       FreshnessPromise promise) {
+    if (lacksLease() && promise.acceptsLastState()) {
+      return new Freshness(Freshness.UNBOUNDED, stale, true);
+    }
     boolean incomplete = isFlagged || Completeness.mayLackWrites(state.cluster());
     boolean predatesCompletion = mayLackFlag || freshAtNanos < minFreshAtNanos;
     if (predatesCompletion && !incomplete && !promise.allowsIncomplete()) {

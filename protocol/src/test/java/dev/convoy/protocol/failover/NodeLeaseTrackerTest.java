@@ -47,6 +47,21 @@ class NodeLeaseTrackerTest {
   }
 
   @Test
+  void controllersCountAsLostAfterFiveSecondsOfHeartbeatsWithoutALease() {
+    tracker.recordHeartbeatSent(0);
+    tracker.recordStatus(ControllerStatus.newBuilder().setStateAgeNanos(0).build(), 0, 0);
+    for (long nanos = SECOND; nanos <= 6 * SECOND; nanos += SECOND) {
+      tracker.recordHeartbeatSent(nanos);
+      assertThat(tracker.hasLostControllers(nanos)).isEqualTo(nanos > 5 * SECOND);
+    }
+
+    // After a pause of this process, the controllers have yet to be asked.
+    assertThat(tracker.hasLostControllers(20 * SECOND)).isFalse();
+    tracker.recordHeartbeatSent(20 * SECOND);
+    assertThat(tracker.hasLostControllers(20 * SECOND)).isFalse();
+  }
+
+  @Test
   void clusterIsWritableOnlyWithAControllerALeaseAndAShard() {
     assertThat(findObstacle(0)).isEqualTo(WriteObstacle.NO_CONTROLLER);
     tracker.recordStatus(ControllerStatus.getDefaultInstance(), 0, 0);

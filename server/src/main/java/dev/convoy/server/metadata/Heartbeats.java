@@ -105,6 +105,7 @@ final class Heartbeats {
             .build()
             .toByteArray();
     long sentAtNanos = System.nanoTime();
+    tracker.recordHeartbeatSent(sentAtNanos);
     Async.addCallbacks(
         transport
             .request(address, Action.CONTROLLER_HEARTBEAT, payload, TIMEOUT)

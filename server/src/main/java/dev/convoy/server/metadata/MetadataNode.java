@@ -280,6 +280,11 @@ public final class MetadataNode implements MetadataService, Closeable {
   }
 
   @Override
+  public boolean hasLostControllers() {
+    return heartbeats.getTracker().hasLostControllers(System.nanoTime());
+  }
+
+  @Override
   public long getResumedAtNanos() {
     return suspensions.getResumedAtNanos();
   }

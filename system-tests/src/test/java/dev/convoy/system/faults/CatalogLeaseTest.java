@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** No node acts on a catalog that lacks an acknowledged change. */
 class CatalogLeaseTest extends FaultScenario {
@@ -68,6 +69,31 @@ class CatalogLeaseTest extends FaultScenario {
             .until(
                 () -> other.send("GET", "/orders/_count", null), RestClient.Response::isSuccessful);
     assertThat(firstAnswer.parseJson().required("count").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void nodeWithoutControllersAnswersOnlyReadsThatAllowIncompleteResults() {
+    leader.put("/orders/_doc/1?refresh", Map.of());
+    cluster.waitUntilGreen("home");
+    IntStream.range(0, 3)
+        .mapToObj(number -> "home-" + number)
+        .filter(node -> !node.equals(otherNode))
+        .forEach(control::kill);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> other.send("GET", "/orders/_count", null).status() == 503);
+
+    JsonNode response = other.get("/orders/_search?allow_incomplete=true");
+    assertThat(response.at("/hits/total/value").asInt()).isEqualTo(1);
+    assertThat(response.at("/_freshness/incomplete").asBoolean()).isTrue();
+    assertThat(response.at("/_freshness/staleness_ms").asLong())
+        .isGreaterThan(Duration.ofDays(365).toMillis());
+    for (String query : List.of("", "?allow_incomplete=true&max_staleness=1h")) {
+      long startNanos = System.nanoTime();
+      assertThat(other.send("GET", "/orders/_search" + query, null).status()).isEqualTo(503);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(3));
+    }
   }
 
   @Test

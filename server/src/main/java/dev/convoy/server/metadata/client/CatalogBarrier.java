@@ -40,7 +40,8 @@ public final class CatalogBarrier {
     return poll(
         () ->
             metadata.getCatalogFreshAtNanos() >= sinceNanos
-                || !Leadership.isLeader(metadata.getState().cluster()),
+                || !Leadership.isLeader(metadata.getState().cluster())
+                || failIfControllersAreLost(metadata),
         TIMEOUT,
         executor,
         () ->
@@ -51,6 +52,15 @@ public final class CatalogBarrier {
   /** Completes once this node holds the catalog lease. */
   static CompletableFuture<?> waitForLease(MetadataService metadata, Executor executor) {
     return poll(metadata::hasCatalogLease, TIMEOUT, executor, CatalogBarrier::createLeaseError);
+  }
+
+  /** As {@link #waitForLease}, but fails once an election has had its time. */
+  static CompletableFuture<?> waitForLeaseBeforeRead(MetadataService metadata, Executor executor) {
+    return poll(
+        () -> metadata.hasCatalogLease() || failIfControllersAreLost(metadata),
+        TIMEOUT,
+        executor,
+        CatalogBarrier::createLeaseError);
   }
 
   /**
@@ -146,6 +156,14 @@ public final class CatalogBarrier {
       }
     }.run();
     return result;
+  }
+
+  /** Returns false, so that a condition can end with it. */
+  private static boolean failIfControllersAreLost(MetadataService metadata) {
+    if (metadata.hasLostControllers()) {
+      throw createLeaseError();
+    }
+    return false;
   }
 
   private static ConvoyException createRevocationError() {

@@ -1,9 +1,11 @@
 package dev.convoy.server.metadata.client;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Quantities;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RequestGate;
 import dev.convoy.server.http.RestRequest;
@@ -12,6 +14,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -91,10 +94,28 @@ public record CatalogGate(
     }
     if (metadata.hasCatalogLease()
         || route.privilege() == Privilege.PUBLIC
-        || (isDiagnostic(route) && !usesCatalogKey(authorizationHeader))) {
+        || ((isDiagnostic(route) || acceptsLastState(match))
+            && !usesCatalogKey(authorizationHeader))) {
       return CompletableFuture.completedFuture(true);
     }
-    return CatalogBarrier.waitForLease(metadata, ioThread);
+    return route.privilege() == Privilege.READ
+        ? CatalogBarrier.waitForLeaseBeforeRead(metadata, ioThread)
+        : CatalogBarrier.waitForLease(metadata, ioThread);
+  }
+
+  /**
+   * Returns whether a read promises no freshness, and its answer can be marked {@code incomplete}.
+   */
+  private boolean acceptsLastState(Router.Match match) {
+    ClusterState state = metadata.getState();
+    Map<String, String> parameters = match.parameters();
+    return match.route().privilege() == Privilege.READ
+        && match.route().parameters().contains("allow_incomplete")
+        && "true".equals(parameters.get("allow_incomplete"))
+        && !parameters.containsKey("max_staleness")
+        && !parameters.containsKey("min_checkpoint")
+        && state.version() != 0
+        && ClusterSettings.findDefaultMaxStaleness(state.cluster()) == null;
   }
 
   /**

@@ -78,6 +78,11 @@ public interface MetadataService {
   /** See {@link NodeLeaseTracker#hasCatalogLease}. */
   boolean hasCatalogLease();
 
+  /** See {@link NodeLeaseTracker#hasLostControllers}. */
+  default boolean hasLostControllers() {
+    return false;
+  }
+
   /**
    * Counts a search of this node's copies, for the placement of the stream of {@code indexUuid}.
    */

@@ -192,6 +192,7 @@ public record ReadCoordinator(
     // If every copy declines, the next attempt takes any of them.
     boolean mayBeDeclined =
         isFirst
+            && !admission.lacksLease()
             && options.preference().isDefault()
             && !options.isRealtime()
             && mayRetry(options, budget);

@@ -88,7 +88,10 @@ public record ReadOptions(
         context,
         receivedNanos,
         timeout,
-        new ReadRequirements(FreshnessPromise.NONE, new Pin(pointInTime.id(), keepAlive)),
+        new ReadRequirements(
+            new FreshnessPromise(
+                Freshness.UNBOUNDED, requirements.promise().acceptsLastState(), false),
+            new Pin(pointInTime.id(), keepAlive)),
         MinCheckpoint.NONE,
         Preference.forPointInTime(pointInTime),
         false,

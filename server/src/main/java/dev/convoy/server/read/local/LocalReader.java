@@ -300,7 +300,12 @@ public record LocalReader(
     }
     // The staleness bound holds only for a snapshot that is acquired after it was read.
     long stalenessNanos = copy.getStalenessNanos();
-    if (admission.mayLackRefreshedWrites(stalenessNanos)) {
+    // While the coordinator has its lease, another copy can give an unmarked answer.
+    boolean answersFromLastState =
+        admission.lacksLease()
+            && requirements.promise().acceptsLastState()
+            && !request.mayBeDeclined();
+    if (!answersFromLastState && admission.mayLackRefreshedWrites(stalenessNanos)) {
       return createUnavailableFailure(
           target, "has not caught up since its node lost contact with the controllers");
     }
