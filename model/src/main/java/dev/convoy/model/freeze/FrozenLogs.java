@@ -1,6 +1,7 @@
 package dev.convoy.model.freeze;
 
 import com.google.protobuf.ByteString;
+import dev.convoy.model.EntryInterner;
 import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexInfoOrBuilder;
@@ -106,7 +107,8 @@ public final class FrozenLogs {
         index.hasFollow() ? current.getLocalSettingsMap() : index.getLocalSettingsMap();
     IndexInfo.Builder updated = index.toBuilder().clearFollow();
     if (overrides.isEmpty()) {
-      return (role.getRemoteCluster().isEmpty() ? updated : updated.setFollow(role)).build();
+      return EntryInterner.buildWithoutEmptyMaps(
+          role.getRemoteCluster().isEmpty() ? updated : updated.setFollow(role));
     }
     updated.clearLocalSettings();
     return (role.getRemoteCluster().isEmpty()

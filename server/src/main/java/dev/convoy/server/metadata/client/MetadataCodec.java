@@ -14,12 +14,14 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.EntryInterner;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.ShardPlacement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -129,7 +131,9 @@ public final class MetadataCodec {
         : index.toBuilder().clearMappingJson().setMappingReference(reference).build();
   }
 
-  /** Reads indices one at a time, and leaves all other fields to the generated parser. */
+  /**
+   * Reads indices and shards one at a time, and leaves all other fields to the generated parser.
+   */
   private static void readFields(
       CodedInputStream input, Message.Builder builder, List<String> mappings) throws IOException {
     UnknownFieldSet.Builder otherFields = UnknownFieldSet.newBuilder();
@@ -146,6 +150,10 @@ public final class MetadataCodec {
         IndexInfo.Builder index = IndexInfo.newBuilder();
         input.readMessage(index, ExtensionRegistryLite.getEmptyRegistry());
         builder.addRepeatedField(field, resolveMapping(index, mappings));
+      } else if (hasType(field, ShardPlacement.getDefaultInstance())) {
+        ShardPlacement.Builder shard = ShardPlacement.newBuilder();
+        input.readMessage(shard, ExtensionRegistryLite.getEmptyRegistry());
+        builder.addRepeatedField(field, EntryInterner.internShard(shard));
       } else if (hasType(field, DetachedIndex.getDefaultInstance())) {
         DetachedIndex.Builder detached = DetachedIndex.newBuilder();
         input.readMessage(detached, ExtensionRegistryLite.getEmptyRegistry());
@@ -169,7 +177,8 @@ public final class MetadataCodec {
           "index [%s] refers to mapping %d of %d"
               .formatted(index.getName(), reference, mappings.size()));
     }
-    return index.clearMappingReference().setMappingJson(mappings.get(reference - 1)).build();
+    return EntryInterner.internIndex(
+        index.clearMappingReference().setMappingJson(mappings.get(reference - 1)));
   }
 
   private static boolean hasType(@Nullable FieldDescriptor field, Message type) {
