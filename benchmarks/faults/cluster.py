@@ -94,6 +94,12 @@ class Cluster:
                 return False
         return True
 
+    async def restore_leader(self) -> None:
+        """An earlier run in the same directory may have left another region as the leader."""
+        if (await call_api(self.get_port("home"), "GET", "/_failover"))["leader"] != "home":
+            await wait_until(self.is_normal, 120, "every region is green")
+            await self.promote_region("home")
+
     async def promote_region(self, region: str) -> Json:
         return await call_api(self.get_port(region), "POST", "/_failover/promote")
 

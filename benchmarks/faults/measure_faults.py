@@ -106,6 +106,8 @@ async def measure_faults(options: argparse.Namespace, faults: list[tuple[str, Fa
     results = []
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     async with start_cluster(options.nodes, options.directory) as cluster:
+        if options.directory:
+            await cluster.restore_leader()
         await create_streams(cluster, options.streams)
         await create_history(cluster, options.streams, options.generations)
         load = Load(cluster, options.streams, min(48, options.streams), options.rate, options.rate)

@@ -57,4 +57,4 @@ async def switch_over(run: Run, *regions: str) -> None:
         start = get_time()
         status, _ = await send_request(run.cluster.get_port(region), "POST", "/_failover/promote", timeout=60)
         run.notes.setdefault("promotions", []).append({"status": status, "seconds": round(get_time() - start, 1)})
-        await asyncio.sleep(6)
+        await asyncio.sleep(10)
