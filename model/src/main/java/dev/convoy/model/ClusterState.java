@@ -200,6 +200,12 @@ public record ClusterState(
     return index == null || isDeleted(index) ? null : index;
   }
 
+  /** Returns whether {@link #findIndex} finds the index. */
+  public boolean hasIndex(long uuid) {
+    IndexInfo index = indexTable.findInAnyRole(uuid);
+    return index != null && !isDeleted(index);
+  }
+
   /** Scans the unfrozen indices for the {@link #isDeleted deleted} ones. */
   public List<IndexInfo> listDeletedIndices() {
     return unfrozenIndices().values().stream().filter(ClusterState::isDeleted).toList();

@@ -22,6 +22,10 @@ final class IndexSlot {
     createdMillis = index.getCreatedMillis();
   }
 
+  IndexInfo getIndexInAnyRole() {
+    return index;
+  }
+
   @SuppressWarnings("ReferenceEquality")
   IndexInfo getIndex(FollowInfo role) {
     IndexInfo stored = index;

@@ -5,6 +5,7 @@ import dev.convoy.model.proto.IndexInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -45,6 +46,12 @@ public final class IndexTable {
 
   public SortedMap<Long, IndexInfo> getUnfrozen() {
     return unfrozen;
+  }
+
+  /** Returns the entry without updating its role and local settings, which would copy it. */
+  public @Nullable IndexInfo findInAnyRole(long uuid) {
+    IndexSlot slot = byUuid.slots.get(uuid);
+    return slot == null ? null : slot.getIndexInAnyRole();
   }
 
   Map<Long, IndexSlot> getSlots() {

@@ -111,7 +111,9 @@ public final class CompactionPlanner {
     }
     return appliedEnd > Math.min(historyStart, Math.min(storedStart, placement.getCollectedStart()))
         || placement.getRetainsObjects()
-        || requireNonNull(state.indices().get(shardId.indexUuid())).getStream().isEmpty();
+        || requireNonNull(state.indexTable().findInAnyRole(shardId.indexUuid()))
+            .getStream()
+            .isEmpty();
   }
 
   /**

@@ -17,15 +17,27 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's lifecycle health checks, deletion log and clock monitor. */
 public final class LifecycleModule implements Closeable {
+  private static final int LARGE_INDEX_COUNT = 10_000;
+
   /**
    * A check visits every index, and most new states only record an upload. The references are weak,
    * so that it retains no earlier catalog.
    */
   private record PolicyCheck(
-      WeakReference<?> indices, WeakReference<?> resources, @Nullable String problem) {
+      WeakReference<?> indices,
+      WeakReference<?> resources,
+      long checkedAtNanos,
+      @Nullable String problem) {
     @SuppressWarnings("ReferenceEquality") // A state shares the maps that it does not change.
     boolean covers(ClusterState state) {
-      return indices.get() == state.indicesByName() && resources.get() == state.resources();
+      return resources.get() == state.resources()
+          && (indices.get() == state.indicesByName() || mayReuseForOtherIndices(state));
+    }
+
+    /** Every rollover changes the indices, and a scan of many takes too long for each scrape. */
+    private boolean mayReuseForOtherIndices(ClusterState state) {
+      return state.indices().size() >= LARGE_INDEX_COUNT
+          && System.nanoTime() - checkedAtNanos < TimeUnit.MINUTES.toNanos(1);
     }
   }
 
@@ -83,6 +95,7 @@ public final class LifecycleModule implements Closeable {
           new PolicyCheck(
               new WeakReference<>(state.indicesByName()),
               new WeakReference<>(state.resources()),
+              System.nanoTime(),
               state.indicesByName().values().stream()
                   .map(policies::findProblem)
                   .filter(Objects::nonNull)

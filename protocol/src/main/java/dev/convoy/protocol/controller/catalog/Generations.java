@@ -74,7 +74,8 @@ public final class Generations {
             : findWindowUuids(transaction, transaction.getIndex(predecessors.getLast()));
     List<Long> window = new ArrayList<>();
     for (long uuid : predecessors) {
-      IndexInfo generation = transaction.getIndex(uuid);
+      IndexInfo generation =
+          requireNonNull(transaction.getState().indexTable().findInAnyRole(uuid));
       // Generations of the first release that had left the window do not enter it again.
       boolean mustFinish = generation.hasRetryWindow() || inherited.contains(uuid);
       if (recent.contains(uuid) || (mustFinish && !RetryWindow.isFinished(generation))) {
@@ -161,8 +162,9 @@ public final class Generations {
     }
     for (StreamInfo stream : transaction.getState().streams().values()) {
       IndexInfo writeIndex = transaction.getWriteIndex(stream);
-      Set<Long> window = findWindowUuids(transaction, writeIndex);
-      if (!writeIndex.hasFollow() && !window.isEmpty()) {
+      Set<Long> window =
+          writeIndex.hasFollow() ? Set.of() : findWindowUuids(transaction, writeIndex);
+      if (!window.isEmpty()) {
         Set<Long> recent = findRecentUuids(transaction, writeIndex, transaction.getRunningMillis());
         if (window.removeIf(uuid -> !recent.contains(uuid) && mayLeaveWindow(transaction, uuid))) {
           putWindow(transaction, writeIndex, window);

@@ -182,7 +182,7 @@ public final class CatalogExport {
             .getOrDefault(stream.getName(), StreamInfo.getDefaultInstance())
             .getIndexUuidsList()
             .stream()
-            .filter(uuid -> state.findIndex(uuid) != null)
+            .filter(state::hasIndex)
             .toList();
     if (known.isEmpty() || Collections.indexOfSubList(uuids, known) != 0) {
       return stream;

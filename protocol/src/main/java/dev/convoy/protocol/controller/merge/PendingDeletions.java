@@ -127,7 +127,7 @@ public final class PendingDeletions {
             .orElse(getFirstOrigin(previous)));
     List<IndexInfo> generations =
         requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList().stream()
-            .map(uuid -> requireNonNull(state.indices().get(uuid)))
+            .map(uuid -> requireNonNull(state.indexTable().findInAnyRole(uuid)))
             .toList();
     index.setStreamWasLocal(
         FeatureLevel.SAFETY_RULES.isActive(state.cluster())
