@@ -8,6 +8,7 @@ import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.OperationHeader;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.document.RecordEncoder;
+import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.FollowScope;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ class FramePackingTest {
   private final FramePacking leader = createNode();
   private final FramePacking primary = createNode();
   private FramePacking backup = createNode();
+  private final List<RecordBatch> log = new ArrayList<>();
   private long followSessionId;
   private long backupSessionId;
   private long nowNanos;
@@ -169,6 +172,87 @@ class FramePackingTest {
     relayBatches(followBatches(2));
   }
 
+  @Test
+  void followersThatPullInTurnShareTheBlocksAndRelayThem() {
+    List<Follower> followers = List.of(new Follower("east"), new Follower("west"));
+    for (int round = 0; round < 300; round++) {
+      for (Follower follower : followers) {
+        appendRecords(2 + random.nextInt(3));
+        follower.pullRecords();
+        advanceTime(Duration.ofMillis(50));
+      }
+    }
+
+    long logBytes = log.stream().mapToLong(record -> record.bytes().length).sum();
+    assertThat(followers.getLast().blockIds)
+        .hasSizeGreaterThan(590)
+        .isSubsetOf(
+            Stream.concat(
+                    followers.getFirst().blockIds.stream(),
+                    Stream.of(followers.getLast().blockIds.getLast()))
+                .toList());
+    assertThat(followers)
+        .allMatch(
+            follower ->
+                follower.pulledBytes < logBytes / 2 && follower.relayedBytes < logBytes / 2);
+  }
+
+  @Test
+  void followersRestoreEveryFrameHoweverTheyLag() {
+    List<Follower> followers = Stream.of("a", "b", "c").map(Follower::new).toList();
+    for (int step = 0; step < 1500; step++) {
+      appendRecords(1 + random.nextInt(3));
+      // One of them pauses for a while, and then catches up.
+      followers.get(random.nextInt(step / 100 % 3 == 1 ? 2 : 3)).pullRecords();
+      advanceTime(Duration.ofMillis(random.nextInt(400)));
+    }
+
+    assertThat(followers.getFirst().blockIds).containsAnyElementsOf(followers.getLast().blockIds);
+  }
+
+  private void appendRecords(int count) {
+    log.addAll(createBatches(count));
+  }
+
+  /** A follower's primary and its backup. */
+  private final class Follower {
+    final List<Block.Id> blockIds = new ArrayList<>();
+    long pulledBytes;
+    long relayedBytes;
+    private final String address;
+    private final FramePacking primaryNode = createNode();
+    private final FramePacking backupNode = createNode();
+    private int pulledCount;
+
+    Follower(String address) {
+      this.address = address;
+    }
+
+    void pullRecords() {
+      int end = Math.min(log.size(), pulledCount + 20);
+      SourceFrame frame =
+          createFrame(1, List.of(RecordBatch.concatenate(log.subList(pulledCount, end))));
+      pulledCount = end;
+      leader.sendToFollower(address, frame, nowNanos);
+      Stream.generate(packingTasks::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
+      Message pulled = network.remove();
+      assertThat(receiveFrame(primaryNode, pulled)).isEqualTo(frame.bytes());
+      pulledBytes += pulled.payload.length;
+      if (pulled.action == Action.FOLLOW_PACKED) {
+        var input = new ByteReader(pulled.payload);
+        input.readVarLong();
+        Stream.generate(() -> Block.readFrom(input).id())
+            .limit(input.readCount())
+            .forEach(blockIds::add);
+      }
+
+      primaryNode.sendInCluster("backup", frame);
+      Message relayed = network.remove();
+      assertThat(receiveFrame(backupNode, relayed)).isEqualTo(frame.bytes());
+      relayedBytes += relayed.payload.length;
+    }
+  }
+
   private List<RecordBatch> followBatches(int count) {
     List<RecordBatch> batches = createBatches(count);
     SourceFrame frame = createFrame(followSessionId, batches);
@@ -195,7 +279,7 @@ class FramePackingTest {
   private byte[] receiveFrame(FramePacking node, Message message) {
     var sender =
         new Sender("source", "source", message.action.isCrossCluster(), FollowScope.UNLIMITED);
-    return message.action == Action.REPLICATE
+    return message.action == Action.REPLICATE || message.action == Action.FOLLOW
         ? message.payload
         : node.unpackFrame(sender, message.payload, nowNanos);
   }
