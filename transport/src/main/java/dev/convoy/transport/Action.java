@@ -79,6 +79,11 @@ public enum Action {
     return crossCluster;
   }
 
+  /** Returns whether the handler compresses its response, once for all nodes that ask for it. */
+  boolean hasCompressedResponse() {
+    return this == METADATA_FETCH || this == CATALOG_FETCH;
+  }
+
   /** Returns whether this action's handler enforces a limited follow scope, and so accepts one. */
   public boolean enforcesFollowScope() {
     return switch (this) {

@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
+  /** A smaller response is mostly an envelope, which repeats earlier ones on its connection. */
+  private static final int MIN_PRECOMPRESSED_BYTES = 4 << 10;
+
   private record Route<H>(Action action, H handler) {}
 
   private final String localCluster;
@@ -68,7 +71,7 @@ final class Dispatcher {
     }
     var _ =
         invokeHandler(route, sender, request.payload())
-            .thenApply(payload -> encodeResponse(requestId, payload))
+            .thenApply(payload -> encodeResponse(route.action(), requestId, payload))
             .exceptionally(
                 failure -> Frame.encodeError(requestId, convertFailure(route.action(), failure)))
             .thenAccept(responder);
@@ -105,11 +108,13 @@ final class Dispatcher {
             : action.isCrossCluster());
   }
 
-  private static Frame encodeResponse(long requestId, byte[] payload) {
+  private static Frame encodeResponse(Action action, long requestId, byte[] payload) {
     if (payload.length > NettyTransport.MAX_PAYLOAD_BYTES) {
       throw NettyTransport.createOversizeError(payload);
     }
-    return new Frame(Frame.Type.RESPONSE, 0, requestId, payload);
+    boolean isCompressible =
+        !action.hasCompressedResponse() || payload.length < MIN_PRECOMPRESSED_BYTES;
+    return new Frame(Frame.Type.RESPONSE, 0, requestId, payload, isCompressible);
   }
 
   private static ConvoyException convertFailure(Action action, Throwable failure) {

@@ -5,9 +5,13 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 
 /** The unit of the wire format. See {@link FrameCodec}. Fields that a type lacks are 0. */
-record Frame(Type type, int actionCode, long requestId, byte[] payload) {
+record Frame(Type type, int actionCode, long requestId, byte[] payload, boolean isCompressible) {
   static final int NO_ACTION = 0;
   static final Frame PING = new Frame(Type.PING, 0, 0, new byte[0]);
+
+  Frame(Type type, int actionCode, long requestId, byte[] payload) {
+    this(type, actionCode, requestId, payload, true);
+  }
 
   /** The wire format stores the index in this list. */
   enum Type {

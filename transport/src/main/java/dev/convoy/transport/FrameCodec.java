@@ -38,7 +38,9 @@ final class FrameCodec extends ByteToMessageDecoder {
   void encode(Frame frame, boolean allowCompression, ByteBuf output) {
     byte[] payload = frame.payload();
     int flags = 0;
-    if (allowCompression && payload.length >= MIN_COMPRESSED_PAYLOAD_BYTES) {
+    if (allowCompression
+        && frame.isCompressible()
+        && payload.length >= MIN_COMPRESSED_PAYLOAD_BYTES) {
       payload = compression.compress(payload);
       flags = COMPRESSED_FLAG;
     }

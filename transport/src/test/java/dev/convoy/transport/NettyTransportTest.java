@@ -195,6 +195,17 @@ class NettyTransportTest {
   }
 
   @Test
+  void doesNotCompressALargeMetadataResponseAgain() throws IOException {
+    server.registerRequestHandler(
+        Action.METADATA_FETCH, (_, _) -> CompletableFuture.completedFuture(new byte[10_000]));
+    NettyTransport remote = startTransport("home", "c", 0, null);
+
+    remote.request(address, Action.METADATA_FETCH, new byte[0], TIMEOUT).join();
+
+    assertThat(remote.getTraffic().listTotals().getFirst().receivedBytes()).isGreaterThan(10_000);
+  }
+
+  @Test
   void replacesASilentlyDroppedConnection() throws IOException {
     try (TestSocksProxy proxy = new TestSocksProxy()) {
       NettyTransport proxied = startTransport("home", "c", 0, proxy.getAddress());
