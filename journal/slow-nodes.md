@@ -19,6 +19,9 @@ No one measurement sees all causes, so a node reports three in the survey that a
 Heartbeat gaps at the controller were rejected, because a gap can be the controller's or the link's. The run queue delay of the write path was rejected,
 because the node's own threads cause most of it on two cores. An arithmetic mean of latencies was rejected, because one write that waits for an election decides it.
 
+The first rule compared each machine's steal with the median of all. The samples of 260 machines showed that wrong: the median idle machine lost 22-29% of its runnable time, because each wake-up waits for the host,
+and the median loaded one 4-8%. A primary at 26% would have passed. Loaded and idle machines now have separate medians. Idle steal predicts little: the two loaded machines that lost 60% had lost over 70% while idle, but so had two that then lost 8%.
+
 ## Why roles do not oscillate
 
 - Load follows a primary to its successor. A node that uses 65% of its CPU time, or gets 1.5 times the median primary's events, is therefore never slow, but [overloaded](bursts.md).

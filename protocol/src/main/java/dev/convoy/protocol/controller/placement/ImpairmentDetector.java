@@ -272,7 +272,8 @@ public final class ImpairmentDetector {
             : Capability.SLOW_NODES.isActive(state.cluster())
                 ? slowNodes.findSymptom(node)
                 : Impairment.NONE;
-    return node.getImpairment() != Impairment.NONE || Impairments.admitsNode(state, symptom)
+    return node.getImpairment() != Impairment.NONE
+            || Impairments.admitsNode(state, symptom, slowNodes.isLoaded(node))
         ? symptom
         : Impairment.NONE;
   }

@@ -15,7 +15,7 @@ import java.util.Set;
  */
 final class SlowNodeDetector {
   private static final double MIN_STALLED_FRACTION = 0.2;
-  private static final double MIN_STOLEN_FRACTION = 0.15;
+  private static final double MIN_STOLEN_FRACTION = 0.2;
   private static final double MIN_LATENCY_MICROS = 40_000;
 
   /** Under general overload one queue is always the longest, and a handover only changes which. */
@@ -24,7 +24,15 @@ final class SlowNodeDetector {
   /** A stall or a latency counts from this multiple of the median node's. */
   private static final double MIN_PEER_RATIO = 4;
 
-  private static final double MIN_STEAL_PEER_RATIO = 2;
+  /**
+   * Each wake-up of an idle processor adds steal, so a machine that uses less of its cores has
+   * several times the fraction. It is compared with its like, and needs a clearer difference.
+   */
+  private static final double MIN_LOADED_UTILIZATION = 0.4;
+
+  private static final double MIN_LOADED_STEAL_RATIO = 2;
+  private static final double MIN_IDLE_STEAL_RATIO = 3;
+  private static final int MIN_STEAL_PEER_COUNT = 3;
 
   /** Above this multiple of the median primary's rate, a primary may be slow due to its load. */
   private static final double MAX_RELATIVE_RATE = 1.5;
@@ -53,12 +61,8 @@ final class SlowNodeDetector {
             MIN_PEER_RATIO
                 * NodeLoads.findMedian(
                     loads.values().stream().mapToDouble(SlowNodeDetector::getStalledFraction)));
-    double maxStolenFraction =
-        Math.max(
-            MIN_STOLEN_FRACTION,
-            MIN_STEAL_PEER_RATIO
-                * NodeLoads.findMedian(
-                    loads.keySet().stream().mapToDouble(node -> getHistory(node).stolenFraction)));
+    double maxLoadedSteal = computeStealThreshold(loads.keySet(), /* isLoaded= */ true);
+    double maxIdleSteal = computeStealThreshold(loads.keySet(), /* isLoaded= */ false);
     List<NodeLoad> primaries = loads.values().stream().filter(NodeLoads::hasWrites).toList();
     double medianLatencyMicros =
         NodeLoads.findMedian(
@@ -73,7 +77,8 @@ final class SlowNodeDetector {
           boolean isBusy = NodeLoads.isBusy(load);
           history.stalls.addSample(isBusy ? 0 : getStalledFraction(load) / maxStalledFraction);
           if (history.hasNewStealSample) {
-            history.steals.addSample(history.stolenFraction / maxStolenFraction);
+            history.steals.addSample(
+                history.stolenFraction / (history.isLoaded ? maxLoadedSteal : maxIdleSteal));
           }
           WriteStatistics writes = load.getWrites();
           boolean isComparable =
@@ -100,6 +105,13 @@ final class SlowNodeDetector {
     return history.commits.isConfirmed() ? Impairment.SLOW_COMMITS : Impairment.NONE;
   }
 
+  /**
+   * Returns whether {@code node} was runnable for much of the time in its latest sample of steal.
+   */
+  boolean isLoaded(NodeInfo node) {
+    return getHistory(node).isLoaded;
+  }
+
   boolean hasRecovered(NodeInfo node) {
     History history = getHistory(node);
     return history.normalRounds >= history.recoveryRounds;
@@ -110,6 +122,17 @@ final class SlowNodeDetector {
     return impairment == Impairment.THROTTLED
         || impairment == Impairment.CPU_STEAL
         || impairment == Impairment.SLOW_COMMITS;
+  }
+
+  private double computeStealThreshold(Set<NodeInfo> nodes, boolean isLoaded) {
+    List<History> all = nodes.stream().map(this::getHistory).toList();
+    List<History> peers = all.stream().filter(history -> history.isLoaded == isLoaded).toList();
+    double median =
+        NodeLoads.findMedian(
+            (peers.size() < MIN_STEAL_PEER_COUNT ? all : peers)
+                .stream().mapToDouble(history -> history.stolenFraction));
+    return Math.max(
+        MIN_STOLEN_FRACTION, median * (isLoaded ? MIN_LOADED_STEAL_RATIO : MIN_IDLE_STEAL_RATIO));
   }
 
   /** A stall that the hypervisor has caused counts as steal only. */
@@ -162,19 +185,24 @@ final class SlowNodeDetector {
     final SampleWindow commits = new SampleWindow(4);
     double stolenFraction;
     boolean hasNewStealSample;
+    boolean isLoaded;
     int normalRounds;
     int recoveryRounds = RECOVERY_ROUNDS;
 
+    private long coreMillis;
     private long runnableMillis;
     private long stolenMillis;
     private boolean wasImpaired;
 
     void addSteal(NodeLoad load) {
+      coreMillis += load.getCoreCount() * load.getIntervalMillis();
       runnableMillis += load.getRunnableMillis();
       stolenMillis += load.getStolenMillis();
       hasNewStealSample = runnableMillis >= MIN_STEAL_SAMPLE_MILLIS;
       if (hasNewStealSample) {
         stolenFraction = (double) stolenMillis / (double) runnableMillis;
+        isLoaded = (double) runnableMillis >= MIN_LOADED_UTILIZATION * (double) coreMillis;
+        coreMillis = 0;
         runnableMillis = 0;
         stolenMillis = 0;
       }

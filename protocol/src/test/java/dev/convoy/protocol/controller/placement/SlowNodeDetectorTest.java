@@ -200,10 +200,33 @@ class SlowNodeDetectorTest {
   }
 
   @Test
-  void atMostOneThirdOfTheNodesIsImpairedForSteal() {
+  void stealImpairsAnEighthOfIdleNodesAndAThirdOfLoadedOnes() {
     Set<String> nodes = Set.of("home-0", "home-1", "home-2", "home-3");
-    runRounds(10, (node, load) -> load.setStolenMillis(nodes.contains(node) ? 300 : 0));
+    runRounds(
+        10,
+        (node, load) ->
+            load.setRunnableMillis(500).setStolenMillis(nodes.contains(node) ? 300 : 0));
+    assertThat(listImpairments()).hasSize(1);
+    runRounds(
+        10,
+        (node, load) ->
+            load.setRunnableMillis(1_400).setStolenMillis(nodes.contains(node) ? 400 : 0));
     assertThat(listImpairments()).hasSize(3);
+  }
+
+  @Test
+  void loadedMachineIsComparedWithLoadedOnes() {
+    List<String> loadedNodes = List.of("home-0", "home-1", "home-2");
+    runRounds(
+        10,
+        (node, load) -> {
+          if (loadedNodes.contains(node)) {
+            load.setRunnableMillis(1_400).setStolenMillis(node.equals("home-0") ? 350 : 70);
+          } else {
+            load.setRunnableMillis(300).setStolenMillis(90);
+          }
+        });
+    assertThat(listImpairments()).isEqualTo(Map.of("home-0", Impairment.CPU_STEAL));
   }
 
   @Test
