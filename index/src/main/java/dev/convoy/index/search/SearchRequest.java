@@ -62,6 +62,7 @@ public record SearchRequest(
             "search_after",
             "collapse",
             "post_filter",
+            "slice",
             "highlight",
             "track_scores",
             "version",
@@ -98,9 +99,7 @@ public record SearchRequest(
         body,
         nowMillis,
         cursor,
-        options.has("post_filter") && aggregations.isEmpty()
-            ? applyPostFilter(options)
-            : options.get("query"),
+        combineFilters(options, aggregations.isEmpty()),
         hits,
         searchAfter,
         parseCountLimit(options),
@@ -207,9 +206,20 @@ public record SearchRequest(
         .withResolution(targetFields, aliases);
   }
 
-  private static JsonNode applyPostFilter(Options options) {
+  /** Returns the query, within the {@code slice} and optionally the {@code post_filter}. */
+  private static JsonNode combineFilters(Options options, boolean includesPostFilter) {
+    boolean hasPostFilter = includesPostFilter && options.has("post_filter");
+    if (!hasPostFilter && !options.has("slice")) {
+      return options.get("query");
+    }
     ObjectNode query = Json.MAPPER.createObjectNode();
-    ObjectNode bool = query.putObject("bool").set("filter", options.get("post_filter"));
+    ObjectNode bool = query.putObject("bool");
+    if (hasPostFilter) {
+      bool.withArrayProperty("filter").add(options.get("post_filter"));
+    }
+    if (options.has("slice")) {
+      bool.withArrayProperty("filter").addObject().set("slice", options.get("slice"));
+    }
     if (options.has("query")) {
       bool.set("must", options.get("query"));
     } else {

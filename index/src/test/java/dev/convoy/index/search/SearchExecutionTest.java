@@ -96,6 +96,9 @@ final class SearchExecutionTest {
           [span_term]; 'query':{'span_term':{'tag':'x'}}
           [max_expansions]; 'query':{'match':{'note':{'query':'x','fuzziness':1,'max_expansions':2}}}
           repetitions; 'query':{'regexp':{'tag':'(a{1000}){1000}'}}
+          [id]; 'slice':{'id':2,'max':2}
+          [doc]; 'aggs':{'a':{'terms':{'field':'tag'},'aggs':{'b':{'bucket_script':{'buckets_path':'_count','script':'doc[1]'}}}}}
+          a condition; 'aggs':{'a':{'terms':{'field':'tag'},'aggs':{'b':{'bucket_selector':{'buckets_path':'_count','script':'1'}}}}}
           [script]; 'aggs':{'a':{'sum':{'script':'1'}}}
           [note]; 'aggs':{'a':{'terms':{'field':'note'}}}
           [count]; 'query':{'term':{'count':'1e999999999'}}

@@ -124,6 +124,7 @@ public final class QueryCompiler {
       case "term" -> termQueries.compileTerm(body);
       case "terms" -> termQueries.compileTerms(body);
       case "ids" -> termQueries.compileIds(body);
+      case "slice" -> TermQueries.compileSlice(body);
       case "range" -> termQueries.compileRange(body);
       case "exists" -> termQueries.compileExists(body);
       case "prefix", "wildcard" -> termQueries.compilePattern(type, body);

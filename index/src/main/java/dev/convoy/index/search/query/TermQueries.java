@@ -17,6 +17,7 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.Wildcards;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -82,6 +83,26 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
   Query compileIds(JsonNode body) {
     Options options = Options.parse("ids", body, "values", "boost");
     return QueryCompiler.applyBoost(createTerms("_id", options.getStrings("values")), options);
+  }
+
+  /**
+   * Selects whole shards, so that slices with different snapshots neither overlap nor leave gaps.
+   */
+  static Query compileSlice(JsonNode body) {
+    Options options = Options.parse("slice", body, "id", "max");
+    int sliceCount = options.getCount("max", 0);
+    int sliceId = options.getCount("id", Integer.MAX_VALUE);
+    if (sliceCount < 2 || sliceId >= sliceCount) {
+      throw ConvoyException.illegalArgument("[slice] requires an [id] below a [max] of 2 or more");
+    }
+    return new DeferredQuery(
+        "slice",
+        searcher -> {
+          ShardId shardId = searcher.getSnapshot().getShardId();
+          int firstSlice = Math.floorMod(searcher.getIndexName().hashCode(), sliceCount);
+          boolean matches = ((long) firstSlice + shardId.shard()) % sliceCount == sliceId;
+          return _ -> matches ? MatchAllDocsQuery.INSTANCE : MatchNoDocsQuery.INSTANCE;
+        });
   }
 
   Query compileRange(JsonNode body) {

@@ -125,6 +125,20 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
   }
 
   @Test
+  void slicesOfAScrollDivideTheDocuments() throws IOException {
+    cluster.rollOver(2);
+    cluster.indexDocument(2, "second", 1, DATA_NODES);
+
+    List<List<String>> slices = new ArrayList<>();
+    for (int id = 0; id < 2; id++) {
+      String body = "{'slice':{'id':%d,'max':2}}".formatted(id);
+      slices.add(cluster.sendRequest("a", "POST /events/_search?scroll=1h", body).listHitIds());
+    }
+
+    assertThat(slices).containsExactlyInAnyOrder(List.of("first"), List.of("second"));
+  }
+
+  @Test
   void disconnectStopsTheSearchOnAnotherNode() throws IOException {
     cluster.metadata.applyDelta(
         MetadataDelta.newBuilder()
