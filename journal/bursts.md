@@ -23,3 +23,16 @@ One primary had no idle CPU, the p99 acknowledgement stayed at 0.15-0.9 s, and n
   had 25, 140 and 92 ms, although their typical write took under 10 ms. So 3% of answers over 25 ms, at 65% utilization for 10 s, splits a group too. Splitting all groups would double the shards and gain the others nothing.
 
 An earlier prototype doubled a group's sets after a backlog in 8 samples of a 30 s window. It took 20 s, and then accepted 51,000 of 70,000 events/s, because the slow node kept one set.
+
+## More primaries per bulk, or less load on each
+
+A bulk takes as long as the slowest of its n requests, so its p99 is their quantile 0.99^(1/n). The rows are calculated for 300,000 events/s, and for a tenth of loaded machines losing over 20% to their host, as measured.
+
+| Layout | Events/s per primary | Requests/s per primary | Request quantile behind the bulks' p99 | Chance that a primary is on such a machine | Shards per week |
+|---|---|---|---|---|---|
+| 12 groups of one set | 25,000 | 300 | 99.916% | 72% | 67,000 |
+| 24 groups of one set | 12,500 | 300 | 99.958% | 92% | 67,000 |
+| 12 groups of two sets | 12,500 | 150 | 99.916%, or 99.958% with ids | 92%, but it has half of the bulks | 134,000 |
+
+On the fleet, a primary at half the rate had a commit p99 of 20 ms, and the healthy ones at the full rate 12-16 ms. So less load gains nothing below about 65% utilization, while 24 groups would double the requests and ask
+for a stricter quantile. The 12 groups stay, and only a group whose primary is past that point splits. 24 groups were not run.

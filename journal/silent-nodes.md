@@ -27,3 +27,14 @@ The leader polls an overdue node every 10 ms, since its tick of 200 ms was most 
 
 A coordinator probes after 250 ms without any answer from a node, and detours 300 ms after the relayed answer. The abandoned requests are retried as after a broken connection.
 The controller still impairs both ends later, because the link also carries replication and searches.
+
+## Results
+
+Measured with `benchmarks/faults/measure_faults.py` on four shared cores. No bulk failed, and the history was correct.
+
+| Fault | Slowest bulk before, s | Afterwards, s |
+|---|---|---|
+| A primary is paused | 2.3 | 1.19, 1.30; 3.1 in a cluster that was still warming up |
+| It is paused for 1 s of every 2 | 1.5 | 1.25 |
+| The Raft leader is paused | 3.7 | 2.9 |
+| A link fails in one direction | 15.6 | 0.71 |

@@ -46,3 +46,27 @@ nearly all of old generations, and stalled bulks for 9 s. Three rules now bound 
 - Old generations hand over at 250 a second. They cannot stay on a node without a link, because a fresh search needs every generation of its stream.
 
 In the same run, rebalancing began 7,800 downloads and 4,600 elections on a follower whose nodes were saturated. It now waits while any node uses half of its CPU.
+
+## Handovers or two replica sets
+
+A batch that may have been logged cannot move to another shard, so the only way around a short pause is to select another set before the first send. Commit bcc36909 gives every group two sets,
+and each coordinator selects the primary with the lower recent latency plus age of its oldest unanswered request. Both builds had the impairments and the [silence timeout](silent-nodes.md).
+
+`benchmarks/faults/measure_faults.py` ran three regions of six nodes on four shared cores, with 10 bulks a second of each kind, which is two per coordinator. The table counts the bulks over 100 ms, measured in one run of each build.
+
+| Fault of one primary | One set, no ids | Two sets, no ids | One set, ids | Two sets, ids |
+|---|---|---|---|---|
+| Paused for 10 s, twice | 11, 12 | 7, 3 | 13, 12 | 8, 6 |
+| The slowest bulk of each, s | 1.30, 1.19 | 1.50, 0.66 | 1.22, 1.15 | 1.37, 1.02 |
+| Four pauses of 0.5 s | 16 | 6 | 19 | 10 |
+| Running 10% of the time, for 20 s | 27 | 16 | 26 | 19 |
+| The slowest bulk, s | 0.44 | 0.53 | 0.49 | 0.47 |
+
+With one set, the last slow bulk was sent 3.3 s after the throttling began. No bulk failed, and every region held each event once. The harness also checks for gaps in `_seq_no` by index, which is wrong
+for two shards, so that check is void for the prototype.
+
+Two sets delay about half as many bulks, and do not shorten the slowest: a coordinator learns of a pause from a bulk that already waits. The wrong guess was that ids would gain nothing. They gain less, and the cause was not examined;
+each bulk has one event per stream, so it may miss the paused node. In an earlier run with a single coordinator at 300 requests a second, a pause of 1.5 s delayed 2 requests instead of about 450. On 200 coordinators
+with 1.5 bulks a second each, at least 100 would wait (calculated).
+
+Handovers stay. Two sets make a week 134,000 shards instead of 67,000, the catalog 444 MB of the 512 that a heap of 4 GiB allows, and every search read twice the shards.
