@@ -7,6 +7,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
+import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,66 @@ final class DocumentReader {
       if (values != null) {
         values.addValue(column.binding(), source.length() - text.length, source.length());
       }
+    }
+  }
+
+  /** The cursor is valid until this thread reads another document. */
+  SplitSource.Cursor openCursor(Dictionary dictionary, Operation operation) {
+    return new Cursor(dictionary, operation.seqNo(), openDocument(operation));
+  }
+
+  private final class Cursor implements SplitSource.Cursor {
+    private final Dictionary dictionary;
+    private final long seqNo;
+    private final ByteReader literals;
+    private Column column;
+    private byte[] template = Dictionary.INLINE;
+    private long valueBitOffset;
+
+    Cursor(Dictionary dictionary, long seqNo, ByteReader literals) {
+      this.dictionary = dictionary;
+      this.seqNo = seqNo;
+      this.literals = literals;
+      column = dictionary.getRoot();
+    }
+
+    @Override
+    public byte[] readEdge() {
+      Edge edge = DocumentReader.this.readEdge(dictionary, column, seqNo, literals);
+      column = edge.target();
+      return edge.text();
+    }
+
+    @Override
+    public @Nullable Binding openValue() {
+      if (column.isRoot()) {
+        return null;
+      }
+      template = column.templates().readChoice(bits, seqNo);
+      valueBitOffset = bits.getBitOffset();
+      return column.binding();
+    }
+
+    @Override
+    public @Nullable Object getTemplate() {
+      return template.length == 0 ? null : template;
+    }
+
+    @Override
+    public List<SplitSource.TemplatePart> listTemplateParts() {
+      return Templates.listParts(template);
+    }
+
+    @Override
+    public void readVariables(long[] values, int[] digitCounts) {
+      Templates.decodeVariables(
+          template, bits, dictionary.getTimeBaseSeconds(), values, digitCounts);
+    }
+
+    @Override
+    public BytesRef readText() {
+      var _ = bits.skipBits(valueBitOffset - bits.getBitOffset());
+      return readValue(dictionary, column, template, literals) ? value : words.readText();
     }
   }
 

@@ -106,6 +106,11 @@ public final class RecordDecoder implements DocumentSource {
     return DocumentReader.getForCurrentThread().splitSource(dictionary, operation);
   }
 
+  /** The cursor is valid until this thread reads another document. */
+  public SplitSource.Cursor openCursor(Operation operation) {
+    return DocumentReader.getForCurrentThread().openCursor(dictionary, operation);
+  }
+
   @Override
   public void visitValues(Operation operation, FieldVisitor visitor) {
     DocumentReader.getForCurrentThread().visitValues(dictionary, getMapping(), operation, visitor);

@@ -2,6 +2,9 @@ package dev.convoy.index.document;
 
 import dev.convoy.index.mapping.Mapping;
 import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A document's source with the range and the {@link Binding} of each value. The bindings are those
@@ -63,6 +66,43 @@ public final class SplitSource {
   @Override
   public int hashCode() {
     return Arrays.hashCode(bytes);
+  }
+
+  /** Walks a logged source, edge by edge and value by value, without rendering it. */
+  public interface Cursor {
+    /** Returns the text before the next value, or the rest. The caller must not modify it. */
+    byte[] readEdge();
+
+    /** Moves to the value after that edge. Returns null at the end of the source. */
+    @Nullable Binding openValue();
+
+    /** Returns an object that identifies the value's template, or null if it has none. */
+    @Nullable Object getTemplate();
+
+    List<TemplatePart> listTemplateParts();
+
+    /** Reads each variable of the template, and the digit count of each decimal one. */
+    void readVariables(long[] values, int[] digitCounts);
+
+    /** Reads the value, also after {@link #readVariables}. It is valid until the next call. */
+    BytesRef readText();
+  }
+
+  /**
+   * A character or a variable of a logged template.
+   *
+   * @param argument the character, the digit count, which is 0 if it varies, or the separator of a
+   *     date and a time
+   */
+  public record TemplatePart(Kind kind, byte argument) {
+    /** The value of a {@link #DATE_TIME} is in epoch seconds. */
+    public enum Kind {
+      CHARACTER,
+      DECIMAL,
+      LOWER_HEX,
+      UPPER_HEX,
+      DATE_TIME
+    }
   }
 
   /** Collects the values of one source, in order. */

@@ -1,6 +1,9 @@
 package dev.convoy.index.document;
 
+import dev.convoy.index.document.SplitSource.TemplatePart;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.BitUtil;
 
 /**
@@ -81,6 +84,44 @@ final class Templates {
 
   static int readVaryingDigitCount(BitReader input) {
     return (int) input.readBits(COUNT_BITS) + 1;
+  }
+
+  /** Implements {@link SplitSource.Cursor#listTemplateParts}. */
+  static List<TemplatePart> listParts(byte[] template) {
+    List<TemplatePart> parts = new ArrayList<>();
+    for (int index = 0; index < template.length; ) {
+      byte symbol = template[index++];
+      byte argument = isVariable(symbol) ? template[index++] : symbol;
+      TemplatePart.Kind kind =
+          switch (symbol) {
+            case LOWER_HEX -> TemplatePart.Kind.LOWER_HEX;
+            case UPPER_HEX -> TemplatePart.Kind.UPPER_HEX;
+            case DATE_TIME -> TemplatePart.Kind.DATE_TIME;
+            default -> isVariable(symbol) ? TemplatePart.Kind.DECIMAL : TemplatePart.Kind.CHARACTER;
+          };
+      parts.add(new TemplatePart(kind, symbol == VARYING_DECIMAL ? 0 : argument));
+    }
+    return parts;
+  }
+
+  /** Implements {@link SplitSource.Cursor#readVariables}. */
+  static void decodeVariables(
+      byte[] template, BitReader input, long timeBase, long[] values, int[] digitCounts) {
+    int count = 0;
+    for (int index = 0; index < template.length; ) {
+      byte kind = template[index++];
+      if (isVariable(kind)) {
+        int digitCount = kind == VARYING_DECIMAL ? readVaryingDigitCount(input) : template[index];
+        index++;
+        digitCounts[count] = digitCount;
+        values[count++] =
+            switch (kind) {
+              case DATE_TIME, EPOCH_SECONDS -> timeBase + readDelta(input);
+              case LOWER_HEX, UPPER_HEX -> input.readBits(4 * digitCount);
+              default -> input.readBits(Digits.getBitWidth(digitCount));
+            };
+      }
+    }
   }
 
   /** Makes {@code input} read each bit field of a value. */

@@ -4,6 +4,7 @@ import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
+import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.segment.SealedContent;
 import dev.convoy.index.engine.segment.SealedSegment;
 import dev.convoy.index.engine.segment.SealedSegmentWriter;
@@ -28,6 +29,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the sealed files that replace everything before one reset. */
 final class Compactor {
@@ -191,7 +193,7 @@ final class Compactor {
         lastSegment.getDecoder().getMapping(),
         columns,
         capture.deletions()::contains,
-        (source, document) -> readRow(columns.get(source), document),
+        new SourceRows(columns),
         spec.sortField(),
         spec.keepsAllColumns(),
         blocks.iterator(),
@@ -200,11 +202,34 @@ final class Compactor {
             : null);
   }
 
-  private Row readRow(ColumnSet source, int document) {
-    checkOpen.run();
-    return source instanceof SealedSegment file
-        ? file.readRow(document)
-        : records.readRow(source.getSeqNos().get(document));
+  private final class SourceRows implements SealedContent.RowSource {
+    private final List<ColumnSet> sources;
+
+    /** By source. Opening them takes a lookup by name. */
+    private final List<LongArray> seqNos;
+
+    SourceRows(List<ColumnSet> sources) {
+      this.sources = sources;
+      seqNos = sources.stream().map(ColumnSet::getSeqNos).toList();
+    }
+
+    @Override
+    public Row readRow(int sourceIndex, int document) {
+      checkOpen.run();
+      return sources.get(sourceIndex) instanceof SealedSegment file
+          ? file.readRow(document)
+          : records.readRow(seqNos.get(sourceIndex).get(document));
+    }
+
+    @Override
+    public @Nullable Row copyRow(int sourceIndex, int document, RowBlockWriter writer) {
+      if (sources.get(sourceIndex) instanceof SealedSegment) {
+        return SealedContent.RowSource.super.copyRow(sourceIndex, document, writer);
+      }
+      checkOpen.run();
+      records.copyRow(seqNos.get(sourceIndex).get(document), writer);
+      return null;
+    }
   }
 
   private byte[] encodeOrigins(List<StoredOrigins> entries) {

@@ -1,9 +1,11 @@
 package dev.convoy.index.engine;
 
 import com.google.protobuf.ByteString;
+import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.document.MergeSection;
 import dev.convoy.index.document.Operation;
+import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.document.RecordFold;
 import dev.convoy.index.engine.ShardView.Leaf;
 import dev.convoy.index.engine.column.Column;
@@ -12,13 +14,16 @@ import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.TombstoneIndex;
 import dev.convoy.index.rows.Row;
+import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.model.Branch;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.IdPage;
+import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -114,6 +119,24 @@ final class RecordReader {
         operation.version(),
         operation.id(),
         capture.splitSource(operation));
+  }
+
+  /** Adds the document at {@code seqNo}, which must be in the history, to {@code writer}. */
+  void copyRow(long seqNo, RowBlockWriter writer) {
+    History history = getHistory(seqNo);
+    Operation operation = readOperation(history, seqNo);
+    RecordDecoder decoder = capture.getDecoder(seqNo);
+    try {
+      writer.addRow(
+          seqNo,
+          getBranch(history, seqNo),
+          operation.version(),
+          operation.id(),
+          decoder.openCursor(operation));
+    } catch (IndexOutOfBoundsException | CorruptDataException | DateTimeException malformed) {
+      throw new MalformedRecordException(
+          "failed to decode the source at seqNo " + seqNo, malformed);
+    }
   }
 
   void prefetchDocuments(long[] hitSeqNos) {

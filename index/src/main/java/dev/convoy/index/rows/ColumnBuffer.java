@@ -41,6 +41,10 @@ final class ColumnBuffer {
     return valueCount;
   }
 
+  int getVariableCount() {
+    return variableCount;
+  }
+
   int getTemplateCount() {
     return templates.size();
   }

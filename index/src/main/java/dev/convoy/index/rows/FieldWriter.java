@@ -1,10 +1,13 @@
 package dev.convoy.index.rows;
 
 import dev.convoy.index.document.Binding;
+import dev.convoy.index.document.SplitSource;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,17 @@ final class FieldWriter {
   /** Keeps one field of many distinct words from using the whole dictionary. */
   private static final int MAX_TEMPLATE_COUNT = 1024;
 
-  private record Template(byte[] bytes, ColumnBuffer column, int index) {}
+  private static final int MAX_TRANSCODING_COUNT = 256;
+
+  private record Template(byte[] bytes, ColumnBuffer column, int index) {
+    boolean isConstant() {
+      return column.getVariableCount() == 0;
+    }
+  }
+
+  /** The row template that last took a value of the {@code logged} one. */
+  private record Transcoding(
+      Object logged, Template target, @Nullable TemplateTranscoder transcoder) {}
 
   private final @Nullable Binding binding;
   private final List<ColumnBuffer> allColumns;
@@ -27,6 +40,10 @@ final class FieldWriter {
   private final BytesRefBuilder builtTemplate = new BytesRefBuilder();
   private final long[] variables = new long[ValueTemplates.MAX_VARIABLE_COUNT];
   private @Nullable Template lastTemplate;
+  private final IdentityHashMap<Object, Transcoding> transcodings = new IdentityHashMap<>(2);
+  private @Nullable Transcoding lastTranscoding;
+  private long[] inputs = new long[0];
+  private int[] digitCounts = new int[0];
 
   /** The fields that followed this one most recently, which saves a lookup per value. */
   FieldWriter successor = this;
@@ -60,6 +77,62 @@ final class FieldWriter {
     }
     template.column.addValue(template.index, variables);
     return template.column;
+  }
+
+  /**
+   * Adds the cursor's value as {@link #addWithTemplate} would, from its variables. Returns its
+   * length, or {@link TemplateTranscoder#MISMATCH} if that takes its text.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  int tryTranscodeValue(SplitSource.Cursor source) {
+    Object logged = source.getTemplate();
+    Transcoding transcoding = lastTranscoding;
+    if (transcoding == null || transcoding.logged != logged) {
+      transcoding = logged == null ? null : transcodings.get(logged);
+      lastTranscoding = transcoding;
+    }
+    // The last template has priority, unless neither has a variable and so only one can match.
+    if (transcoding == null
+        || transcoding.transcoder == null
+        || lastTemplate == null
+        || !(transcoding.target == lastTemplate
+            || (transcoding.target.isConstant() && lastTemplate.isConstant()))) {
+      return TemplateTranscoder.MISMATCH;
+    }
+    source.readVariables(inputs, digitCounts);
+    int length = transcoding.transcoder.convertVariables(inputs, digitCounts, variables);
+    if (length != TemplateTranscoder.MISMATCH) {
+      lastTemplate = transcoding.target;
+      transcoding.target.column.addValue(transcoding.target.index, variables);
+    }
+    return length;
+  }
+
+  /**
+   * Prepares {@link #tryTranscodeValue} after {@link #addWithTemplate} has taken the cursor's
+   * value.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void learnTranscoding(SplitSource.Cursor source) {
+    Object logged = source.getTemplate();
+    Template target = Objects.requireNonNull(lastTemplate);
+    Transcoding known = lastTranscoding;
+    if (logged != null
+        && (known == null ? transcodings.size() < MAX_TRANSCODING_COUNT : known.target != target)) {
+      if (inputs.length == 0) {
+        inputs = new long[TemplateTranscoder.MAX_INPUT_COUNT];
+        digitCounts = new int[TemplateTranscoder.MAX_INPUT_COUNT];
+      }
+      lastTranscoding =
+          new Transcoding(
+              logged, target, TemplateTranscoder.compile(source.listTemplateParts(), target.bytes));
+      transcodings.put(logged, lastTranscoding);
+    }
+  }
+
+  /** Returns the index of the column that took the last value with a template. */
+  int getLastColumnIndex() {
+    return Objects.requireNonNull(lastTemplate).column.getIndex();
   }
 
   /** {@code kind} is {@link RowDictionary#LITERAL} or {@link RowDictionary#WORDS}. */

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the rows of one file into blocks, in one pass. It holds one block and the dictionary,
@@ -61,10 +63,7 @@ public final class RowBlockWriter {
   /** Adds {@code row} to the current block, which must not be {@link #isFull}. */
   public void addRow(Row row) {
     byte[] text = row.source().getBytes();
-    if (row.id() != null) {
-      byte[] id = row.id().getBytes(UTF_8);
-      shapes.addEdge(addValue(ids, id, 0, id.length), text, 0, 0);
-    }
+    addId(row.id());
     SplitSource source = row.source();
     int offset = 0;
     FieldWriter field = ids;
@@ -76,11 +75,54 @@ public final class RowBlockWriter {
       offset = source.getEnd(index);
     }
     shapes.addEdge(RowDictionary.END_COLUMN, text, offset, text.length);
+    finishRow(row.seqNo(), row.branch(), row.version(), text.length);
+  }
+
+  /**
+   * Adds a logged document, with the same result as for its {@link Row}. Most values go from the
+   * log's variables to those of the row without becoming text.
+   */
+  public void addRow(
+      long seqNo, Branch branch, long version, @Nullable String id, SplitSource.Cursor source) {
+    addId(id);
+    FieldWriter field = ids;
+    int length = 0;
+    byte[] edge = source.readEdge();
+    for (Binding binding = source.openValue(); binding != null; binding = source.openValue()) {
+      field = getNextField(field, binding);
+      int valueLength = field.tryTranscodeValue(source);
+      int column;
+      if (valueLength != TemplateTranscoder.MISMATCH) {
+        column = field.getLastColumnIndex();
+      } else {
+        BytesRef text = source.readText();
+        valueLength = text.length;
+        column = addValue(field, text.bytes, text.offset, text.offset + text.length);
+        if (columns.get(column).getVariableCount() >= 0) {
+          field.learnTranscoding(source);
+        }
+      }
+      shapes.addEdge(column, edge);
+      length += edge.length + valueLength;
+      edge = source.readEdge();
+    }
+    shapes.addEdge(RowDictionary.END_COLUMN, edge);
+    finishRow(seqNo, branch, version, length + edge.length);
+  }
+
+  private void addId(@Nullable String id) {
+    if (id != null) {
+      byte[] bytes = id.getBytes(UTF_8);
+      shapes.addEdge(addValue(ids, bytes, 0, bytes.length), bytes, 0, 0);
+    }
+  }
+
+  private void finishRow(long seqNo, Branch branch, long version, int sourceLength) {
     shapeIndexes[rowCount] = shapes.finishShape();
-    branchIndexes[rowCount] = branches.computeIfAbsent(row.branch(), _ -> branches.size());
-    versions[rowCount] = row.version();
-    seqNos[rowCount++] = row.seqNo();
-    sourceBytes += text.length;
+    branchIndexes[rowCount] = branches.computeIfAbsent(branch, _ -> branches.size());
+    versions[rowCount] = version;
+    seqNos[rowCount++] = seqNo;
+    sourceBytes += sourceLength;
   }
 
   /** Returns the number of rows in the current block. */

@@ -27,6 +27,20 @@ final class ShapeWriter {
 
   private record KnownEdge(byte[] text, int index) {}
 
+  /** Adds an edge with all of {@code text}, which must never change. */
+  @SuppressWarnings("ReferenceEquality") // An equal array with another identity is compared below.
+  void addEdge(int column, byte[] text) {
+    if (column + 1 < knownEdges.length) {
+      for (KnownEdge edge : knownEdges[column + 1]) {
+        if (edge.text == text) {
+          pending.writeVarLong(edge.index + 1L);
+          return;
+        }
+      }
+    }
+    addEdge(column, text, 0, text.length);
+  }
+
   void addEdge(int column, byte[] text, int start, int end) {
     if (column + 1 < knownEdges.length) {
       for (KnownEdge edge : knownEdges[column + 1]) {
@@ -64,7 +78,9 @@ final class ShapeWriter {
     int count = knownEdges[slot].length;
     if (count < MAX_KNOWN_EDGE_COUNT) {
       knownEdges[slot] = Arrays.copyOf(knownEdges[slot], count + 1);
-      knownEdges[slot][count] = new KnownEdge(Arrays.copyOfRange(text, start, end), index);
+      knownEdges[slot][count] =
+          new KnownEdge(
+              end - start == text.length ? text : Arrays.copyOfRange(text, start, end), index);
     }
   }
 

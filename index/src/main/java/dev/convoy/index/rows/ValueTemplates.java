@@ -18,24 +18,24 @@ public final class ValueTemplates {
   public static final int MAX_VALUE_BYTES = 512;
 
   /** The whole value is a decimal number. Argument: the digit count of its fraction. */
-  private static final byte NUMBER = 1;
+  static final byte NUMBER = 1;
 
   /** Argument: the digit count up to which zeros are prepended. */
-  private static final byte DECIMAL = 2;
+  static final byte DECIMAL = 2;
 
   /** Argument: the digit count. */
-  private static final byte LOWER_HEX = 3;
+  static final byte LOWER_HEX = 3;
 
-  private static final byte UPPER_HEX = 4;
+  static final byte UPPER_HEX = 4;
 
   /** An {@link IsoTimestamps} text, as epoch milliseconds. Argument: the separator. */
-  private static final byte TIME_SECONDS = 5;
+  static final byte TIME_SECONDS = 5;
 
   /** The same, followed by a point and three digits. */
-  private static final byte TIME_MILLIS = 6;
+  static final byte TIME_MILLIS = 6;
 
   private static final int MAX_HEX_COUNT = 15;
-  private static final int MILLIS_DIGITS = 3;
+  static final int MILLIS_DIGITS = 3;
 
   /** Up to here, one division gives the double that is nearest to the text. */
   private static final long MAX_EXACT_DIGITS = 999_999_999_999_999L;
@@ -129,7 +129,7 @@ public final class ValueTemplates {
     return value < 0 ? -magnitude : magnitude;
   }
 
-  private static boolean isVariable(byte symbol) {
+  static boolean isVariable(byte symbol) {
     return symbol >= 0 && symbol < ' ';
   }
 

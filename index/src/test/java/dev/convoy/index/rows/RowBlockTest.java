@@ -55,6 +55,58 @@ class RowBlockTest {
     checkRoundTrip();
   }
 
+  /** Values of one pattern follow each other, with every padding, length and sign. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void transcodedValuesEqualParsedOnes(long seed) {
+    random.setSeed(seed);
+    shard =
+        new InMemoryShard(
+            toJson(
+                "{'properties':{'k':{'type':'keyword'},'t':{'type':'date','ignore_malformed':true}}}"));
+    List<String> patterns =
+        List.of(
+            "D",
+            "-D",
+            "D.D",
+            "-D.D",
+            "aD",
+            "D-D",
+            "D.D.D.D",
+            "x D y D z D",
+            "H",
+            "aDH",
+            "H-H",
+            "ok",
+            "no",
+            "179876160D",
+            "2027-01-0NT1N:0N:5N",
+            "2027-01-0N 1N:0N:5N.D",
+            "2027-01-0NT1N:0N:5N.NNNZ");
+    for (int run = 0; run < 500; run++) {
+      String pattern = patterns.get(random.nextInt(patterns.size()));
+      int maxLength = 1 + random.nextInt(random.nextBoolean() ? 4 : 21);
+      for (int count = random.nextInt(20); count > 0; count--) {
+        var value = new StringBuilder();
+        for (char symbol : pattern.toCharArray()) {
+          switch (symbol) {
+            case 'N' -> value.append(random.nextInt(1, 10));
+            case 'D', 'H' ->
+                random
+                    .ints(
+                        random.nextInt(Math.max(1, maxLength - 2), maxLength + 1),
+                        -3,
+                        symbol == 'D' ? 10 : 16)
+                    .forEach(digit -> value.append(Character.forDigit(Math.max(0, digit), 16)));
+            default -> value.append(symbol);
+          }
+        }
+        addRow(toJson("{'k':'%1$s','t':'%1$s'}".formatted(value)));
+      }
+    }
+    checkRoundTrip();
+  }
+
   @Test
   void numbersKeepTheirSpellingAndValue() {
     shard =
@@ -218,12 +270,20 @@ class RowBlockTest {
 
   private void checkRoundTrip() {
     var writer = new RowBlockWriter();
+    // It takes the log's variables instead of the text, and must write the same bytes.
+    var transcodingWriter = new RowBlockWriter();
     for (int index = 0; index < rows.size(); index++) {
-      writer.addRow(rows.get(index));
+      Row row = rows.get(index);
+      writer.addRow(row);
+      transcodingWriter.addRow(
+          row.seqNo(), row.branch(), row.version(), row.id(), shard.openCursor(row.seqNo()));
+      assertThat(transcodingWriter.isFull()).isEqualTo(writer.isFull());
       if (writer.isFull() || index == rows.size() - 1) {
         blocks.add(writer.finishBlock());
+        assertThat(transcodingWriter.finishBlock()).isEqualTo(blocks.getLast());
       }
     }
+    assertThat(transcodingWriter.finishDictionary()).isEqualTo(writer.finishDictionary());
     dictionary = RowDictionary.parse(writer.finishDictionary());
     int firstRow = 0;
     for (byte[] bytes : blocks) {

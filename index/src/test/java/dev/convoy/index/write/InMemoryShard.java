@@ -165,6 +165,10 @@ public final class InMemoryShard implements DocumentLookup {
     return decoder.splitSource(operations.get((int) seqNo));
   }
 
+  public SplitSource.Cursor openCursor(long seqNo) {
+    return decoder.openCursor(operations.get((int) seqNo));
+  }
+
   /** Returns the mapping with the field ordinals of the log. */
   public Mapping getLoggedMapping() {
     return decoder.getMapping();

@@ -73,7 +73,9 @@ final class LeaderSealLookup {
       List<? extends CompactionSpec.ReferenceFile> files =
           store.listRemoteSealedFiles(shardId, index.getFollow().getRemoteCluster(), end);
       if (!files.isEmpty() || isForced || ++lookupCount >= MAX_LOOKUP_COUNT) {
-        return files.size() == 1 ? new Result(Duration.ZERO, files.getFirst()) : Result.NO_DIGEST;
+        return files.size() == 1
+            ? new Result(Duration.ZERO, logComparison(files.getFirst()))
+            : Result.NO_DIGEST;
       }
     } catch (IOException | RuntimeException unavailable) {
       LOGGER.debug(
@@ -85,6 +87,17 @@ final class LeaderSealLookup {
     }
     nextLookupNanos = nowNanos + computeDelayNanos(status);
     return new Result(Duration.ofNanos(nextLookupNanos - nowNanos), null);
+  }
+
+  private CompactionSpec.ReferenceFile logComparison(CompactionSpec.ReferenceFile leaderFile) {
+    return file -> {
+      boolean isEqual = leaderFile.hasSameBytes(file);
+      LOGGER.info(
+          "the sealed file of shard {} {}",
+          shardId,
+          isEqual ? "equals the leader's" : "differs from the leader's, so its rows are decoded");
+      return isEqual;
+    };
   }
 
   private long computeDelayNanos(CompactionStatus status) {

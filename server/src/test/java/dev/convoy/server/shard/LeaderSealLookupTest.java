@@ -9,14 +9,15 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.store.CommitStore;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 final class LeaderSealLookupTest {
-  private static final CompactionSpec.ReferenceFile LEADER_FILE = _ -> true;
+  private static final CompactionSpec.ReferenceFile LEADER_FILE = file -> file.endsWith("equal");
 
   private final LeaderSealLookup lookup = new LeaderSealLookup(new ShardId(1, 0));
   private IndexInfo index =
@@ -30,14 +31,17 @@ final class LeaderSealLookupTest {
   private long nowNanos = -5;
 
   @Test
-  void followerWaitsForTheLeadersFile() {
+  void followerWaitsForTheLeadersFile() throws IOException {
     nowNanos += findLeaderFile(false).delay().toNanos();
     assertThat(requestCount).isZero();
     nowNanos += findLeaderFile(false).delay().toNanos();
     leaderFiles = () -> List.of(LEADER_FILE);
 
-    assertThat(findLeaderFile(false))
-        .isEqualTo(new LeaderSealLookup.Result(Duration.ZERO, LEADER_FILE));
+    LeaderSealLookup.Result result = findLeaderFile(false);
+
+    assertThat(result.delay()).isZero();
+    assertThat(result.file().hasSameBytes(Path.of("equal"))).isTrue();
+    assertThat(result.file().hasSameBytes(Path.of("other"))).isFalse();
     assertThat(requestCount).isEqualTo(2);
   }
 

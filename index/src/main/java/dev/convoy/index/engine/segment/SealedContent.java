@@ -4,6 +4,7 @@ import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.rows.Row;
+import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.model.ShardId;
 import java.util.Iterator;
 import java.util.List;
@@ -39,5 +40,12 @@ public record SealedContent(
   @FunctionalInterface
   public interface RowSource {
     Row readRow(int sourceIndex, int document);
+
+    /** Adds the document to {@code writer}. Returns its row if that took reading it. */
+    default @Nullable Row copyRow(int sourceIndex, int document, RowBlockWriter writer) {
+      Row row = readRow(sourceIndex, document);
+      writer.addRow(row);
+      return row;
+    }
   }
 }

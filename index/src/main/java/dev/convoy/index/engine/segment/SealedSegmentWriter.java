@@ -137,10 +137,10 @@ public final class SealedSegmentWriter {
     LongStream.Builder boundaries = LongStream.builder().add(0);
     order.visitDocuments(
         (document, sourceIndex, sourceDocument) -> {
-          Row row = content.rows().readRow(sourceIndex, sourceDocument);
-          rows.addRow(row);
+          Row row = content.rows().copyRow(sourceIndex, sourceDocument, rows);
           if (verifier != null) {
-            verifier.addRow(row);
+            verifier.addRow(
+                row != null ? row : content.rows().readRow(sourceIndex, sourceDocument));
           }
           boolean isLast = document + 1 == order.getDocumentCount();
           if (rows.isFull() || isLast) {
