@@ -52,3 +52,46 @@ shards, from a shared counter, and the searching thread never waits for one that
 
 **The result cache** keys on the `Filter` tree, in which dates are resolved, and on the time range clipped to the shard. Keying on the JSON without the range would
 have to find that clause a second time, and would be wrong for `now` elsewhere in the query.
+
+**Hits** are refused by *ranks*: longs that order documents as a sort key does. The prototype converted the queue's threshold into the column's encoding, which has to
+handle every mix of types. Instead, the first document that the queue refuses teaches the collector its rank. That costs a few extra hits per segment, and extends to
+ties, earlier pages, collapsed groups and distances without any conversion.
+
+## Shapes that it was not tuned to
+
+After the review's shapes passed, I wrote 14 others (`mixed:` in `shapes.py`). On their first run, unsealed, the geometric mean was 2.4 times OpenSearch's speed, against 5.1 for
+the tuned ones, and four were slower. Each created a hit, or ran Lucene's iterators, per match:
+
+| Shape | First run, ms | OpenSearch | Change |
+|---|---|---|---|
+| Collapse into fewer groups than `size` | 363 | 22 | A limit per group, and an end once every group has one |
+| Two of three `should` clauses | 129 | 48 | One bit set per count |
+| Nearest points | 95 | 13 | Ranks of distances, with a test of the latitude first |
+| A sort key with 12 values, then time | 39 | 20 | Ranks of the second key |
+
+Expect more such gaps in shapes that nobody has tried. OpenSearch's answer to the nearest points was wrong, 3.7 km for 163 m, unless it counted all matches.
+
+## The main job's searches
+
+`SearchBenchmark` with 1.5 million events, 7c4828c5 and 8262b1d7 side by side, in us of thread CPU for the last two rounds. The checksums of all responses were equal.
+The later commit also has the page pool and the new value indexes, so this shows that nothing regressed, and not what this engine gains by itself.
+
+| | Mix | Shipment | Vehicle | Depot | Cold chain | Notes | Nearby | Dashboard |
+|---|---|---|---|---|---|---|---|---|
+| Before | 147, 155 | 77, 80 | 39, 41 | 133, 140 | 255, 259 | 153, 155 | 488, 494 | 1,094, 1,307 |
+| After | 102, 111 | 52, 56 | 32, 34 | 112, 126 | 156, 166 | 134, 156 | 304, 328 | 702, 824 |
+
+What is left has no peak. Of that time, matching and counting take 40%, aggregating 14%, fetching 14%, compiling 10% and parsing 5%; the top method, at 20%, is where loads from the page pool miss the CPU cache.
+Within compiling, no method of Convoy's has a tenth. Through HTTP, the socket write alone is 17% of a search. A cache of compiled plans would save at most the 10%, and only for repeated
+literals, so I did not build it. The JSON is still compiled to Lucene's queries before it becomes a `Filter`, and `TermLookup` still reads the JSON.
+
+## What failed
+
+- Splitting doubles by adding a large constant and reading the raw bits took 0.41 ns per value and step, and 0.92 ns for the remainder: C2 does not vectorize moves between doubles and longs.
+  Multiplying and casting is vectorized, at 0.15 ns. One fused scalar loop took 1.75 ns, against 0.79 ns for the scatter alone, so the kernels stay separate loops over a batch.
+- The Vector API is not used. Conversions, divisions and extremes already take 0.05-0.2 ns per value as plain loops, and the scatters that remain (0.3-0.8 ns) have conflicts between lanes.
+- A hash table for 60 cities by 200,000 customers spent its time on cache misses and on growing. Listing the pairs and counting one parent at a time took the search from 169 to 51 ms, in runs under different loads.
+- Percentiles first hashed 12,288 numbers per bucket and slice, which was 47% of that search. Only listing them halved it.
+- Starting slices by the shards' document count would have started threads for lookups. A search now runs alone for 250 us first.
+- Slices multiply the heap, so idle cores could have turned an answer into a 429. A pass or shard that runs out of heap beside others is repeated alone.
+- On cores that other processes use, slices wait for their slowest thread. The node sees only its own CPU time.
