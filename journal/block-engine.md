@@ -91,7 +91,7 @@ literals, so I did not build it. The JSON is still compiled to Lucene's queries 
   Multiplying and casting is vectorized, at 0.15 ns. One fused scalar loop took 1.75 ns, against 0.79 ns for the scatter alone, so the kernels stay separate loops over a batch.
 - The Vector API is not used. Conversions, divisions and extremes already take 0.05-0.2 ns per value as plain loops, and the scatters that remain (0.3-0.8 ns) have conflicts between lanes.
 - A hash table for 60 cities by 200,000 customers spent its time on cache misses and on growing. Listing the pairs and counting one parent at a time took the search from 169 to 51 ms, in runs under different loads.
-- Percentiles first hashed 12,288 numbers per bucket and slice, which was 47% of that search. Only listing them halved it.
+- Percentiles first hashed 12,288 numbers per bucket and slice, which was 47% of that search. They are now only listed; the search went from 59 to 28 ms, also under different loads.
 - Starting slices by the shards' document count would have started threads for lookups. A search now runs alone for 250 us first.
 - Slices multiply the heap, so idle cores could have turned an answer into a 429. A pass or shard that runs out of heap beside others is repeated alone.
 - On cores that other processes use, slices wait for their slowest thread. The node sees only its own CPU time.

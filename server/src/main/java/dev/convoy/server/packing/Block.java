@@ -11,7 +11,10 @@ import dev.convoy.model.ByteWriter;
  *     only after the previous one of its channel.
  */
 record Block(Id id, boolean isFirst, int batchCount, byte[] bytes) {
-  /** A channel is the sequence of blocks of one or several sessions between clusters. Its id is random. */
+  /**
+   * A channel is the sequence of blocks of one or several sessions between clusters. Its id is
+   * random.
+   */
   record Id(int channelId, long number) {
     static Id readFrom(ByteReader input) {
       return new Id(input.readVarInt(), input.readVarLong());

@@ -77,7 +77,7 @@ public abstract class IntervalKeys implements KeySource {
         convertValues(column.getValues(), valueCount, scratch);
       }
 
-      /** Finds how far the key of a document's block reaches, and reads only the blocks between. */
+      // Finds how far the key of a document's block reaches, and reads only the blocks between.
       private void readOrderedKeys(DocumentBatch batch, BlockBounds blocks, BatchKeys keys) {
         int[] docs = batch.getDocs();
         int count = batch.getCount();

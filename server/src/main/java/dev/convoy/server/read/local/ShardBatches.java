@@ -91,10 +91,12 @@ final class ShardBatches implements AutoCloseable {
     if (isLastBatch() && deferredShards != null) {
       opensDeferredShards = true;
       mayDefer = false;
+      // Until the page is full, taking one shard at a time lets a cold lookup prefetch the next.
+      boolean takesAll = execution.needsAllShards() && execution.countMissingHits() <= 0;
       List<ShardTarget> needed = new ArrayList<>(1);
       for (ShardTarget next = deferredShards.pollTarget(execution);
           next != null;
-          next = execution.needsAllShards() ? deferredShards.pollTarget(execution) : null) {
+          next = takesAll ? deferredShards.pollTarget(execution) : null) {
         needed.add(next);
       }
       targets = needed.iterator();
