@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,24 @@ final class SearchExecutionTest {
           """)
   void rejectsRequestAndNamesCause(String cause, String options) {
     assertRejected("{" + options + "}", cause);
+  }
+
+  @Test
+  void regexpSeeksToEveryMatchingTerm() throws IOException {
+    List<String> tags = IntStream.range(0, 3_000).mapToObj(number -> "t" + number * 7).toList();
+    shard.writeItems(tags.stream().map(tag -> createItem(tag, "{'tag':'" + tag + "'}")).toList());
+    for (int flushCount = 0; flushCount < 2; flushCount++) {
+      for (String pattern : List.of("t[1-9][05]7.?", "t.?.?.?1", "t2099[0-9]", "t[02468]+", "u.")) {
+        assertThat(
+                shard
+                    .search("{'query':{'regexp':{'tag':'" + pattern + "'}}}")
+                    .at("/hits/total/value")
+                    .asLong())
+            .as(pattern)
+            .isEqualTo(tags.stream().filter(tag -> tag.matches(pattern)).count());
+      }
+      shard.engine().flush();
+    }
   }
 
   @Test
