@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -283,6 +284,9 @@ final class DocumentChecker {
     for (Write write : writes) {
       Set<Outcome> next = new HashSet<>();
       outcomes.forEach(outcome -> next.add(applyWrite(outcome, write)));
+      if (write.isDelete()) {
+        outcomes.forEach(outcome -> keepUnorderedCopies(outcome, write).ifPresent(next::add));
+      }
       if (!isCovered.test(write)) {
         next.addAll(outcomes);
       }
@@ -340,6 +344,25 @@ final class DocumentChecker {
             .filter(create -> !wasAdoptedBefore(create, delete.generation))
             .toList();
     return later.isEmpty() ? Outcome.ABSENT : new Outcome(outcome.documents, later);
+  }
+
+  /**
+   * Returns the outcome in which a merge keeps the other copies of a deleted event, if the records
+   * cannot order them before the delete: at the first feature level, or for a joiner's event that
+   * was imported in the delete's epoch. docs/tail-recovery.md lists both limits.
+   */
+  private static Optional<Outcome> keepUnorderedCopies(Outcome outcome, Write delete) {
+    List<Write> kept =
+        outcome.creates.stream()
+            .filter(create -> !deletesCopy(delete, create))
+            .filter(create -> create.log.branch.epoch() == delete.log.branch.epoch())
+            .filter(
+                create ->
+                    create.generation.getCreatedOutsideCatalog()
+                        ? !wasAdoptedBefore(create, delete.generation)
+                        : delete.log.branch.isInitialLevel())
+            .toList();
+    return kept.isEmpty() ? Optional.empty() : Optional.of(new Outcome(outcome.documents, kept));
   }
 
   /**

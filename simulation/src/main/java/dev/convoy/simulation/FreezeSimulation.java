@@ -4,8 +4,6 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import java.io.PrintStream;
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,13 +52,7 @@ public final class FreezeSimulation {
             scheduler.runFor(2 * Scheduler.SECOND);
           }
           scheduleRollover(MAX_ROLLOVER_COUNT);
-          // Merges promise less for a delete in an old generation at the first level, or beside a
-          // joiner's copy.
-          if (Collections.disjoint(
-              world.scenario.faults(),
-              List.of(Scenario.Fault.UPGRADE, Scenario.Fault.WRITES_BEFORE_JOIN))) {
-            scheduleLateWrite(scheduler.sampleNanos(Scheduler.SECOND, 20 * Scheduler.SECOND));
-          }
+          scheduleLateWrite(scheduler.sampleNanos(Scheduler.SECOND, 20 * Scheduler.SECOND));
           new FaultInjector(world, simulation.operator).runFaultPhase();
           isActive = false;
         });

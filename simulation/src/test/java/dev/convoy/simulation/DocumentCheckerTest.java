@@ -32,6 +32,21 @@ class DocumentCheckerTest {
         .containsExactly(isAdoptedFirst ? List.of() : List.of(EVENT));
   }
 
+  /** The other copy is a joiner's, or the delete is at the first feature level. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyThatNoRecordOrdersBeforeADeleteMayStay(boolean isJoined) {
+    IndexInfo first = createGeneration(1, /* isJoined= */ false);
+    List<DocumentChecker.Write> writes =
+        List.of(
+            createWrite(WriteItem.Type.CREATE, first, 1),
+            createWrite(WriteItem.Type.CREATE, createGeneration(2, isJoined), 2),
+            createWrite(WriteItem.Type.DELETE, first, 3));
+
+    assertThat(DocumentChecker.listOutcomes(writes, _ -> true))
+        .containsExactlyInAnyOrder(List.of(), List.of(EVENT));
+  }
+
   private static IndexInfo createGeneration(long catalogVersion, boolean isJoined) {
     return IndexInfo.newBuilder()
         .setUuid(catalogVersion)
