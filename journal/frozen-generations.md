@@ -61,3 +61,23 @@ The merge still sees the member's whole catalog, whose omitted entries it shares
 - The erasure of conflict entries looks ids up in many generations in turn. Each lookup unfroze one, and the first froze again before the last had answered. It now reads a frozen log as it is.
 - A rebuilt copy was cleared of `stale` by its next subscription, which a frozen copy never makes.
 - A follower with a narrowed certificate gets no entry of an index outside its scope, and would have called its copy fresh forever. Updates therefore list the UUIDs that were unfrozen.
+
+## Results
+
+`benchmarks/faults/measure_faults.py --nodes 1 --streams 400 --generations 168 --rate 10`. The three regions shared four cores of a machine with a load average of 100 to 200,
+and each node held all 67,200 to 74,000 shards. No run gave a wrong answer.
+
+| Fault | Before (7c4828c5, one run) | After |
+|---|---|---|
+| A follower restarts | Home lost its lease, and six leader changes followed in six minutes | Writes stall for 0.3-0.7 s, and no search fails elsewhere (two runs) |
+| A switchover, and one back 10 s later | Not reached | Writes stall for 3.7 s, and fresh searches for 6.1 s (one run) |
+| Home is killed, five times in 13 minutes | Not reached | A follower acknowledges after 17.8-19.2 s. Fresh searches succeed 24-70 s after home answers HTTP |
+
+What remains in proportion to the history:
+
+- A node's start opens each of its copies and elects once per copy, which took 13-26 s for 70,000.
+- The merge of a report and each rollover still walk the list of a stream's generations.
+- `accept_loss` unfreezes every generation.
+
+The five failovers added 0 to 220 generations to the 400 of each promotion, so the fences of a stream's shards are still not shared by design. To share them, delay
+the rollover of `DuplicateRemoval.fenceCreates` until the stream's other imports have passed their barrier: a rollover whose expected write index is gone does nothing.
