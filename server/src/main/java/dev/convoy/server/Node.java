@@ -217,6 +217,9 @@ public final class Node implements Closeable {
     search.registerRoutes(router);
     search.registerDeleteByQuery(router, writes.getForwarder());
 
+    if (budgets.isProductionSize()) {
+      writes.warmUp();
+    }
     // In the usual case the port opens only when the node can serve.
     if (!joined
         .copy()

@@ -185,6 +185,14 @@ public final class HeapBudgets {
     return resources;
   }
 
+  /**
+   * Returns whether the heap is 2 GiB or more, less the survivor space that some collectors omit. A
+   * smaller node probably shares its machine, as in a local cluster.
+   */
+  public boolean isProductionSize() {
+    return heapBytes >= 1900L << 20;
+  }
+
   public long getTotalBytes() {
     return sumFixedShares() + blockCacheBytes;
   }

@@ -32,12 +32,6 @@ final class ThreadPriorities {
    */
   static final int RECOVERY_INTERVAL_COUNT = 5;
 
-  /**
-   * A smaller node probably shares its scheduling group with other processes, as in a local
-   * cluster. Those could keep an idle thread from reaching a safepoint, and so pause the whole JVM.
-   */
-  private static final long MIN_HEAP_BYTES = 1900L << 20;
-
   /** The part of one core below which background threads count as starved. */
   private static final double MIN_SPARE_CORES = 0.1;
 
@@ -101,7 +95,9 @@ final class ThreadPriorities {
       NodeExecutors executors,
       MonitorRegistry monitor,
       Consumer<ThreadPriorities> onStarted) {
-    if (budgets.heapBytes < MIN_HEAP_BYTES) {
+    // Other processes of the same scheduling group could keep an idle thread from reaching a
+    // safepoint, and so pause the whole JVM.
+    if (!budgets.isProductionSize()) {
       return;
     }
     ScheduledExecutorService timer = executors.createScheduler("thread-priority");

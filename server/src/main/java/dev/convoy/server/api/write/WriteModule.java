@@ -61,6 +61,11 @@ public final class WriteModule implements Closeable {
     return forwarder;
   }
 
+  /** Blocks for about a second; see {@link BulkWarmUp}. */
+  public void warmUp() {
+    var _ = BulkWarmUp.runBulks();
+  }
+
   public void registerRoutes(Router router) {
     endpoints.registerRoutes(router);
   }
