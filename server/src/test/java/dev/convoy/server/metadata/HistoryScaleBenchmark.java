@@ -194,7 +194,7 @@ class HistoryScaleBenchmark {
   }
 
   private void freezeGenerations(Region home) {
-    long frozenCount;
+    int frozenCount;
     do {
       frozenCount = home.state.indices().size() - home.state.unfrozenIndices().size();
       for (int count = 0; count < 20; count++) {
