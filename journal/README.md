@@ -106,6 +106,7 @@ The [manual](../README.md#manual) describes today's.
 | [template-types](template-types.md) | The field types of ECS |
 | [write-aliases](write-aliases.md) | Writes through an alias |
 | [composite](composite.md) | Paged buckets, pipelines and their scripts |
+| [diagnostics](diagnostics.md) | Follower lag on the leader, tasks and the slow log |
 | [external-versions](external-versions.md) | Redelivered records, also across a failover |
 | [name-expressions](name-expressions.md) | Name expressions and atomic catalog requests |
 | [date-formats](date-formats.md) | Correcting date parsing without changing logged records |

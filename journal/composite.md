@@ -19,3 +19,14 @@ Pipelines run on the coordinator, between `selectBuckets` and rendering, so shar
   `BucketScript` interprets the arithmetic subset and refuses the rest.
 
 **Cost.** With another first source, every page scans its column twice.
+
+**Measured** through the REST API on one shard with 2 million events of a million shipments, on four shared cores, without the request cache. Times are the best of 4 to 25, in ms.
+
+| Request | Convoy | OpenSearch 3.5 |
+|---|---|---|
+| All 101 pages of "delayed now", once, with a heap of 3 GB | 8,800 (29,400 without the window) | 20,600 |
+| A page of 100 shipments | 4.7 | 5.9 |
+| A page of 1,000, by depot and hour | 22 | 16 |
+| `multi_terms` | 26 | 630 |
+| `geohash_grid`, `geotile_grid` | 16, 15 | 72, 119 |
+| `filters` with an average | 30 | 62 |
