@@ -78,6 +78,8 @@ The [manual](../README.md#manual) describes today's.
 | [compaction-engine](compaction-engine.md) | Compacting a copy's history |
 | [compaction-scheduling](compaction-scheduling.md) | When and where history is compacted |
 | [sealed-segments](sealed-segments.md) | The sealed file |
+| [search-indexes](search-indexes.md) | Value orders, impacts and whole columns |
+| [sealing-cpu](sealing-cpu.md) | Sealing from templates, and proving rows by the leader's digest |
 | [row-blocks](row-blocks.md) | Sources in sealed files |
 | [cold-reads](cold-reads.md) | Reads that miss the page cache |
 | [object-store](object-store.md) | Commits and garbage collection in the store |

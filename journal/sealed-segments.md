@@ -40,6 +40,7 @@ match, which would otherwise decode all rows. The inverse map holds a row block 
 The prototypes had neither, nor text positions, so the first version was 7 B larger than they predicted.
 
 **Text has no impacts.** No query prunes by score yet, and impacts follow from the postings and norms, so they can become an optional section.
+[Version 2](search-indexes.md) adds them, and most of the omitted columns.
 
 ## Changes, each alone
 
