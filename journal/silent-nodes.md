@@ -38,3 +38,7 @@ Measured with `benchmarks/faults/measure_faults.py` on four shared cores. No bul
 | It is paused for 1 s of every 2 | 1.5 | 1.25 |
 | The Raft leader is paused | 3.7 | 2.9 |
 | A link fails in one direction | 15.6 | 0.71 |
+
+`sustained_overload.py --rollover` ran three times, on four cores that other work shared, which is half of its usual size. The first run had 871 elections, all from `SLOW_COMMITS` ([slow nodes](slow-nodes.md)). In the second, the Raft leader
+found itself silent, the Raft term changed once, and 180 of 400 rollovers got 503. The third, with both fixes, had no election and recovered in 13 s. In it, 30 bulks had items with 503 because a retry met a full queue;
+what caused those retries is unknown, and 93 samples showed no detour.

@@ -65,8 +65,8 @@ and each coordinator selects the primary with the lower recent latency plus age 
 With one set, the last slow bulk was sent 3.3 s after the throttling began. No bulk failed, and every region held each event once. The harness also checks for gaps in `_seq_no` by index, which is wrong
 for two shards, so that check is void for the prototype.
 
-Two sets delay about half as many bulks, and do not shorten the slowest: a coordinator learns of a pause from a bulk that already waits. The wrong guess was that ids would gain nothing. They gain less, and the cause was not examined;
-each bulk has one event per stream, so it may miss the paused node. In an earlier run with a single coordinator at 300 requests a second, a pause of 1.5 s delayed 2 requests instead of about 450. On 200 coordinators
+Two sets delay about half as many bulks, and do not shorten the slowest: a coordinator learns of a pause from a bulk that already waits. The gain with ids comes from the harness, not from the selection: all events of a bulk have the same id,
+so half of the bulks miss the paused primary. With distinct ids every bulk waits for all 24 primaries, which was not measured. In an earlier run with a single coordinator at 300 requests a second, a pause of 1.5 s delayed 2 requests instead of about 450. On 200 coordinators
 with 1.5 bulks a second each, at least 100 would wait (calculated).
 
 Handovers stay. Two sets make a week 134,000 shards instead of 67,000, the catalog 444 MB of the 512 that a heap of 4 GiB allows, and every search read twice the shards.
