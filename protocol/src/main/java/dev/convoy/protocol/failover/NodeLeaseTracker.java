@@ -123,7 +123,8 @@ public final class NodeLeaseTracker {
    * that a read should not wait for the next one.
    */
   public boolean hasLostControllers(long nowNanos) {
-    return !hasCatalogLease(nowNanos) && stateFreshness.getReachedNanos() != CopyStatus.NEVER
+    return !hasCatalogLease(nowNanos)
+        && stateFreshness.getReachedNanos() != CopyStatus.NEVER
         && lastHeartbeatNanos >= nowNanos - MAX_HEARTBEAT_GAP_NANOS
         && unleasedSinceNanos < nowNanos - MAX_ELECTION_NANOS;
   }

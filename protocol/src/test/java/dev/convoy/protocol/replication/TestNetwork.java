@@ -14,6 +14,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
 import dev.convoy.protocol.replication.message.ReplicationEvent;
 import dev.convoy.protocol.replication.message.Sender;
+import dev.convoy.protocol.replication.message.SourceFrame;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -87,6 +88,8 @@ final class TestNetwork {
 
     int deletedCopyCount;
     int sentFrameCount;
+    int sentSpanCount;
+    FollowScope followScope = FollowScope.UNLIMITED;
 
     /** The marks of a copy that is rebuilt, and those of its replacement. */
     HighWaterMarks ownMarks = HighWaterMarks.EMPTY;
@@ -214,10 +217,14 @@ final class TestNetwork {
           Proxy.newProxyInstance(
               type.getClassLoader(),
               new Class<?>[] {type},
-              (proxy, method, arguments) ->
-                  method.isDefault()
-                      ? InvocationHandler.invokeDefault(proxy, method, arguments)
-                      : handleCall(method, arguments, status)));
+              (proxy, method, arguments) -> {
+                if (method.getName().equals("sendFromSource")) {
+                  sentSpanCount += ((SourceFrame) arguments[2]).spans().size();
+                }
+                return method.isDefault()
+                    ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                    : handleCall(method, arguments, status);
+              }));
     }
 
     @SuppressWarnings("unchecked")
@@ -268,7 +275,7 @@ final class TestNetwork {
         }
         case "send" -> {
           sentFrameCount++;
-          var sender = new Sender(name, name, (boolean) arguments[1], FollowScope.UNLIMITED);
+          var sender = new Sender(name, name, (boolean) arguments[1], followScope);
           ReplicationNode receiver = nodes.get((String) arguments[0]).replication;
           Runnable delivery = () -> receiver.onFrame(sender, (byte[]) arguments[2]);
           yield dropsSentFrames

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Busy sessions with the same shards share a channel: each packs only the records that arrived
  * since the other's frame, and sends the other's block for the earlier ones. A session needs every
- * block of its channel, so it leaves when it has missed one, or has no use for them.
+ * block of its channel, so it leaves when it has missed one, or has no use for them. Those blocks
+ * can hold other shards, so the frames of a restricted follower must have no spans.
  */
 final class OutboundSession {
   /** Sharing adds about 14 bytes to each span on every link, which smaller spans are not worth. */
