@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,10 +36,14 @@ final class ThreadPriorities {
   /** The part of one core below which background threads count as starved. */
   private static final double MIN_SPARE_CORES = 0.1;
 
+  /** The soft limit of ZGC, which it exceeds only when it falls behind the allocations. */
+  private static final double MAX_HEAP_USAGE = 0.75;
+
   // Linux keeps 15 characters of a name.
   private static final Pattern URGENT_NAMES =
       Pattern.compile(
           "http|transport|replication|wal-write|shard-worker|request-worker|thread-priority");
+  private static final Pattern COLLECTOR_NAMES = Pattern.compile("ZWorker|ZDriver");
   private static final Pattern SEARCH_NAMES = Pattern.compile("search-(\\d|slice)");
   private static final Pattern BACKGROUND_NAMES =
       Pattern.compile(
@@ -47,6 +52,9 @@ final class ThreadPriorities {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
 
   private final Scheduler scheduler;
+  private final DoubleSupplier heapUsage;
+  private final Set<Integer> collectorThreadIds = new HashSet<>();
+  private Priority collectorPriority = Priority.NORMAL;
 
   /** The threads whose names are final. A thread starts with its creator's name and priority. */
   private final Set<Integer> rankedThreadIds = new HashSet<>();
@@ -61,6 +69,8 @@ final class ThreadPriorities {
   private long updatedAtNanos;
 
   enum Priority {
+    /** Nine times the weight of {@link #NORMAL}. */
+    HIGH,
     /** As {@link #NORMAL}, but preempts other threads when it wakes. */
     URGENT,
     NORMAL,
@@ -85,7 +95,9 @@ final class ThreadPriorities {
     boolean trySetPriority(int threadId, Priority priority);
   }
 
-  ThreadPriorities(Scheduler scheduler) {
+  /** {@code heapUsage} returns the used part of the heap. */
+  ThreadPriorities(Scheduler scheduler, DoubleSupplier heapUsage) {
+    this.heapUsage = heapUsage;
     this.scheduler = scheduler;
   }
 
@@ -113,7 +125,13 @@ final class ThreadPriorities {
               timer.shutdown();
               return;
             }
-            var priorities = new ThreadPriorities(scheduler);
+            Runtime runtime = Runtime.getRuntime();
+            var priorities =
+                new ThreadPriorities(
+                    scheduler,
+                    () ->
+                        (double) (runtime.totalMemory() - runtime.freeMemory())
+                            / (double) budgets.heapBytes);
             onStarted.accept(priorities);
             monitor.addGauge(
                 "convoy.background.idle.priority", () -> priorities.isBackgroundIdle ? 1 : 0);
@@ -141,6 +159,7 @@ final class ThreadPriorities {
       isBackgroundIdle = shouldBeIdle;
       setBackgroundPriority(getBackgroundPriority());
     }
+    updateCollectorPriority();
     if (intervalCount++ % RECOVERY_INTERVAL_COUNT == 0) {
       rankNewThreads();
     }
@@ -157,6 +176,15 @@ final class ThreadPriorities {
         && !BACKGROUND_NAMES.matcher(Thread.currentThread().getName()).lookingAt()) {
       setBackgroundPriority(Priority.NORMAL);
       isLifted.set(true);
+    }
+  }
+
+  /** As an equal among the threads of an overload, ZGC runs out of heap and stalls them all. */
+  private void updateCollectorPriority() {
+    Priority priority = heapUsage.getAsDouble() > MAX_HEAP_USAGE ? Priority.HIGH : Priority.NORMAL;
+    if (priority != collectorPriority) {
+      collectorPriority = priority;
+      collectorThreadIds.forEach(id -> scheduler.trySetPriority(id, priority));
     }
   }
 
@@ -184,6 +212,7 @@ final class ThreadPriorities {
   private void rankNewThreads() {
     Set<Integer> threadIds = Set.copyOf(scheduler.listThreadIds());
     rankedThreadIds.retainAll(threadIds);
+    collectorThreadIds.retainAll(threadIds);
     cpuNanosByBackgroundThread.keySet().retainAll(threadIds);
     for (int threadId : threadIds) {
       if (!rankedThreadIds.contains(threadId)) {
@@ -203,6 +232,9 @@ final class ThreadPriorities {
     if (BACKGROUND_NAMES.matcher(name).lookingAt()) {
       cpuNanosByBackgroundThread.put(threadId, scheduler.readCpuNanos(threadId));
       priority = getBackgroundPriority();
+    } else if (COLLECTOR_NAMES.matcher(name).lookingAt()) {
+      collectorThreadIds.add(threadId);
+      priority = collectorPriority;
     } else if (SEARCH_NAMES.matcher(name).lookingAt()) {
       priority = Priority.SEARCH;
     } else if (URGENT_NAMES.matcher(name).lookingAt()) {

@@ -22,8 +22,9 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   private final Map<Integer, String> names =
       new HashMap<>(
           Map.of(FLUSHER, "shard-flush-0", 2, "replication", 3, "search-41", 4, "search-timer-0"));
+  private double heapUsage;
   private final Map<Integer, Priority> assigned = new HashMap<>();
-  private final ThreadPriorities priorities = new ThreadPriorities(this);
+  private final ThreadPriorities priorities = new ThreadPriorities(this, () -> heapUsage);
   private long nowNanos;
   private long idleNanos;
   private long flusherNanos;
@@ -89,6 +90,21 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
     runIntervals(1, 0, 0);
 
     assertThat(assigned).containsEntry(5, Priority.URGENT);
+  }
+
+  @Test
+  void collectorOutranksAllThreadsWhileTheHeapIsNearlyFull() {
+    names.put(5, "ZWorkerYoung#0");
+    runIntervals(RECOVERY_INTERVAL_COUNT, 1, 0);
+    assertThat(assigned).containsEntry(5, Priority.NORMAL);
+
+    heapUsage = 0.8;
+    runIntervals(1, 0, 0);
+    assertThat(assigned).containsEntry(5, Priority.HIGH);
+
+    heapUsage = 0.5;
+    runIntervals(1, 0, 0);
+    assertThat(assigned).containsEntry(5, Priority.NORMAL);
   }
 
   @Test
