@@ -18,6 +18,19 @@ Figures are measured, one run each.
 | A read waited only for copies under 1 s behind, but an election stops all marks for 2-4 s. A hedge that found the other copies too stale was dropped, and the read waited 5 s for the silent node | A read waits for copies up to 6 s behind. A hedge repeats, and asks again the copies that had failed | | `ReadCoordinatorTest` |
 | Any remote read of over 20 ms was repeated on a second copy | A read reports progress, and only a silent one is hedged | 1.7-2.0 times the CPU of a local search | 1.23 times, and 1.21 for one search of seconds |
 
+With these changes, `benchmarks/faults/measure_faults.py --nodes 5` on four cores gave, in one run each:
+
+| Fault | Failed fresh searches in home, east and west, before | After |
+|---|---|---|
+| Primary paused | 3, 5, 4 | 0 |
+| Primary's disk slow; hung | Up to 4, 9, 8; 24, 13, 22 | 0 |
+| Home's Raft leader paused; its disk hung | 33, 36, 41; 82, 80, 84 | 0 |
+| Follower's node paused | 0, 13, 0 | 0 |
+| Home's zone cut off | 27, 37, 61 | 0, 76, 32 |
+| The disk of east's Raft leader hung | 0, 126, 0 | 0, 145, 0 |
+
+The last two remain. There the follower's catalog, and in west also some copies, fell more than 6 s behind.
+
 ## Options for the hedge
 
 | Option | Verdict |
@@ -28,6 +41,10 @@ Figures are measured, one run each.
 
 Reports come every eighth of the read's age, and four may be missing. With a fixed 20 ms, every long search on a busy node would be hedged at
 its first long wait for a core.
+
+On 60 follower nodes, searches saturated all three copies of a hot shard. Every search then waited 20 ms and was hedged, which doubled the load (read in the code). A hedge now skips a
+node that is overdue itself for 2 s, a node with a queue avoids its own copy, and reads are refused after 500 ms of queue. Letting a busy node decline reads was rejected: under
+general overload every search would take a second hop.
 
 ## What the longer wait costs
 

@@ -66,6 +66,25 @@ With placement groups, and 30 measured seconds, generated ids took 253.6 B witho
 goal, and UUIDs took 441.9 B. Of the 22 B that the rollover adds, 21 cross zones. The cause was not isolated: the new shards learn their dictionaries,
 and a follower's backups may get unpacked records until the leader's next model.
 
+## Packing once for both followers
+
+On 200 machines the packer took up to 0.3 of a primary's two cores, half of it for the second follower. The followers pull at different moments, so their
+frames overlap but are never equal.
+
+| Option | Verdict |
+|---|---|
+| Cut both followers' frames at the leader's tick | The frames are equal and cost no bytes, but the later follower gets up to 100 ms staler |
+| **Share a channel.** Each session sends the other's last block, and packs only the records since then | Each record is packed once, in the existing format. A span has two references in place of one, about 14 B on each of six links |
+
+By the prices above, those bytes outweigh the CPU time for spans under about 1 KB, so only sessions with spans of 1,400 B on average join another. A primary of a large cluster has 2,600 B,
+and pays about 1 B per event (calculated). `FramePackingTest` shows that each block is packed once; the gain was not measured on a node.
+
+A session joins when a peer with 90% of the same shards begins a model. It leaves when it has missed a block, or when the other's blocks cost more than they save, as while it
+catches up. Restricted followers get no packed frames, and so never see another's records.
+
+Packing and unpacking themselves have a flat profile: 2.6 and 1.4 us per event. Finding the variables takes a third of packing, the symbols and their coder two fifths, and the
+cache misses of the referenced document a sixth. The floor of 3.5 us for all eight passes would need fewer symbols than 55 per event, and so another format.
+
 ## Wrong guesses
 
 - Record headers and ids first shared one zstd stream, on the guess that a separate one was not worth its overhead. A UUID then added 18.7 B, and
