@@ -75,3 +75,7 @@ The last breaks the promise of a takeover within a minute. Tests with one node p
 
 What went wrong in the method: the run cost 428 core-hours, and half of that was the preload, during which 230 machines were idle. Test a failover with history on fewer machines.
 A driver with a 20 GiB heap took 70 s to touch it; 8 GiB is enough.
+
+## Second run: aceaef4a
+
+The question: do frozen generations, bounded deltas, handovers from slow nodes, search replicas for hot shards, ZGC and thread priorities hold at this size, and what breaks next?
