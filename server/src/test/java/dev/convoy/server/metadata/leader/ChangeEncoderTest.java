@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +20,8 @@ class ChangeEncoderTest {
 
   private final Random random = new Random(1);
   private final List<ClusterState> states = new ArrayList<>(List.of(ClusterState.EMPTY));
-  private final Map<List<ByteString>, MetadataDelta> encodedDeltas = new IdentityHashMap<>();
+  private final IdentityHashMap<List<ByteString>, MetadataDelta> encodedDeltas =
+      new IdentityHashMap<>();
   private StateHistory history = new StateHistory(Long.MAX_VALUE);
   private ChangeEncoder encoder = new ChangeEncoder(history);
 
