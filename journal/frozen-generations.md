@@ -78,6 +78,8 @@ What remains in proportion to the history:
 - A node's start opens each of its copies and elects once per copy, which took 13-26 s for 70,000.
 - The merge of a report and each rollover still walk the list of a stream's generations.
 - `accept_loss` unfreezes every generation.
+- A new Raft leader scans all shards to build its counts and deadlines: [1.5-5.3 s at 300,000](../docs/controller.md#measurements).
+- A node's state takes 2.3 kB per shard, nearly all in protobuf objects. Interning their strings saved about 6%. A frozen entry could be stored encoded, behind `IndexSlot`.
 
 The five failovers added 0 to 220 generations to the 400 of each promotion, so the fences of a stream's shards are still not shared by design. To share them, delay
 the rollover of `DuplicateRemoval.fenceCreates` until the stream's other imports have passed their barrier: a rollover whose expected write index is gone does nothing.

@@ -17,3 +17,8 @@ The 5 s count only while the node sends heartbeats (`NodeLeaseTracker.hasLostCon
 refuse the requests that queued during its pause.
 
 A coordinator that has its lease still lets a copy without one decline, so that the answer comes from another copy and needs no mark.
+
+## Result
+
+With two of a follower's three nodes killed and one index, searches with `allow_incomplete=true` took 4-11 ms throughout. The first other search after the lease's end waited
+0.9 s for its 503, and the later ones 2-4 ms (one run).
