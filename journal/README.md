@@ -13,6 +13,7 @@ The [manual](../README.md#manual) describes today's.
 | [write-ahead-log](write-ahead-log.md) | The cost of a sync, and recognizing corruption |
 | [record-codec](record-codec.md) | One encoding for the log, the network and the disk |
 | [bulk-path](bulk-path.md) | The CPU time of a bulk on its coordinating node |
+| [short-tails](short-tails.md) | ZGC, thread priorities and hops against the slowest acknowledgements |
 | [write-latency](write-latency.md) | Batching, hops and hand-offs |
 | [retry-deduplication](retry-deduplication.md) | Finding an internally retried write in the log |
 | [replayed-events](replayed-events.md) | Storing a replayed event once |

@@ -9,6 +9,8 @@ Unless stated otherwise, runs used one region of three nodes with 4 GB heaps, 40
 and driver shared 8 cores of a busy machine, whose speed varied twofold between runs. Each row is one run. "Paired" means that
 both clusters ran at the same time on the same cores; two identical paired clusters differed by 3% in CPU.
 
+[short-tails](short-tails.md) later chose ZGC for large heaps, and thread priorities.
+
 ## The pauses were page faults
 
 The guess was that G1 copied too many live tails. Its log disagreed: `User=0.05s Sys=0.45s` in a 111 ms pause, and 7 ms for
