@@ -88,7 +88,8 @@ class RowBlockTest {
       int maxLength = 1 + random.nextInt(random.nextBoolean() ? 4 : 21);
       for (int count = random.nextInt(20); count > 0; count--) {
         var value = new StringBuilder();
-        for (char symbol : pattern.toCharArray()) {
+        for (int index = 0; index < pattern.length(); index++) {
+          char symbol = pattern.charAt(index);
           switch (symbol) {
             case 'N' -> value.append(random.nextInt(1, 10));
             case 'D', 'H' ->
