@@ -23,7 +23,7 @@ os.environ.setdefault("CONVOY", str(ROOT_DIRECTORY / "bin/convoy"))
 sys.path.append(str(ROOT_DIRECTORY / "system-tests/cases/lib"))
 
 from clients import COMPACTION_SETTINGS, THREAD_COUNT, Clients, create_targets  # noqa: E402
-from common import is_writable, start_cluster, wait_until  # noqa: E402
+from common import call_api, is_writable, start_cluster, wait_until  # noqa: E402
 from fault_schedule import NODE_FAULTS, REGION_FAULTS, FaultSchedule  # noqa: E402
 
 
@@ -39,6 +39,7 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", nargs="+", choices=("none", *NODE_FAULTS, *REGION_FAULTS))
     parser.add_argument("--compaction", action="store_true", help="seal, erase and expire retention leases within seconds")
+    parser.add_argument("--freeze", action="store_true", help="freeze each generation after 1 s without a write")
     parser.add_argument("--sparse", action="store_true", help="write each id rarely, so that no later put hides a wrong merge")
     return parser.parse_args()
 
@@ -63,6 +64,8 @@ def record_history(arguments):
         wait_until(lambda: is_writable(nodes[0]["port"]), 60, "home is writable")
         create_targets(nodes[0]["port"], {"number_of_search_replicas": int(arguments.nodes > 3),
                                           **(COMPACTION_SETTINGS if arguments.compaction else {})})
+        for node in nodes if arguments.freeze else ():
+            call_api(node["port"], "PUT", "/_cluster/settings", {"persistent": {"cluster.generation.freeze_delay": "1s"}})
         schedule = FaultSchedule(cluster, nodes, arguments.seed)
         schedule.wait_for_convergence()
         stop_event, converged_event = multiprocessing.Event(), multiprocessing.Event()
