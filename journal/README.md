@@ -169,4 +169,4 @@ The [manual](../README.md#manual) describes today's.
 | [manual](manual.md) | The changelog, the link check and third-party notices |
 
 Models that had not written them reviewed the changes to checks: [in general](review-of-changed-checks.md), and those of [boots](review-of-boot-checks.md),
-[local data](review-of-local-data-checks.md), [restores](review-of-restore-checks.md) and [retention](review-of-retention-checks.md).
+[local data](review-of-local-data-checks.md), [restores](review-of-restore-checks.md), [retention](review-of-retention-checks.md), and [freezing and versions](review-of-freeze-and-version-checks.md).

@@ -1,0 +1,32 @@
+# Review of the checks that changed with frozen generations and external versions
+
+A model tester that wrote none of these changes read the modified files of `simulation` and `system-tests` from 7c4828c5 to 7e2c8dcf. It ran no mutant.
+
+| Check | Verdict |
+|---|---|
+| `DocumentChecker.keepUnorderedCopies` | **Weaker.** Another copy of a deleted event may stay, if it is a joiner's from the delete's epoch, or the delete is at the first feature level. The second limit was documented. The same commit, c33bd518, added the first to tail-recovery.md, as a case of "no write waited for the removal", and no file in `bugs` lists it. The exemption does not test whether the delete preceded the removal |
+| `DocumentChecker`, conflicts | As strict: an id with external versions must have no conflict entry, which fits a workload whose puts all have versions |
+| `LocalDataChecker`, `uuidsMergedInGroup` | **Slightly weaker,** with cause ([checker-2](bugs/checker-2-false-alarms-of-local-data.md)): an index that a group's leader ever hid may be merged |
+| `LocalDataChecker`, `knownUuids` | **Slightly weaker:** a deletion excuses more writes. catalog.md allowed that before |
+| `LocalDataChecker`, `isDiscarded` | Stricter |
+| `RetentionWorkload` | Accepts a mirrored change and a promotion in one delta, exactly as it did in two. No promise is checked less |
+| `UndeleteChecker`, `FreezeChecker` | Stricter: all writes of an index whose deletion was voided, and a new invariant |
+| Mutations of retention and unfollowing | The same mutants in the new source text |
+| Scripts of residual-29, shipper-3 and undelete-2, `_two_tails.py` | As strict. Their verdicts are unchanged, and the probe of residual-29 no longer helps the product |
+| `ExportedTemplateTest` | Stricter: queries that got 400 must now match |
+| `RejectedRequestTest` | Skips the new `_tasks` routes, which change no catalog |
+| `CatalogLeaseTest` | A new test, which asserts a duration of under 3 s. Other system tests assert none |
+
+## States that the simulator does not reach
+
+| Guard | Never simulated |
+|---|---|
+| `DocumentWorkload` sends no external version while `precedesJoin` | The versioned branch of `PageJoin.planNewWrite`, for a joiner's documents |
+| `VersionedTopic` | `external_gte`, and unversioned puts or updates of a versioned id |
+| `FreezeSimulation` limits creates with ids to 3 s of every 23 s | Nothing: the other modes send them all the time. Without the pauses no generation would stay frozen |
+
+## Runs on real processes
+
+The same tester compared searches with OpenSearch 3.5 and with their own pages, and recorded clients under faults. It found [types-1](bugs/types-1-cardinality-counts-unsigned-twice.md) to
+[types-4](bugs/types-4-terms-include-beside-keyword.md), and no lost write. It wrongly suspected that shared packed channels give a follower with a limited certificate other indices' records: such a
+session is never packed, and two heap dumps of the follower held none.
