@@ -146,6 +146,7 @@ The [manual](../README.md#manual) describes today's.
 | [opensearch-comparison](opensearch-comparison.md) | OpenSearch on the same job |
 | [cost-of-safety-rules](cost-of-safety-rules.md) | What the failover, damage and memory rules cost |
 | [young-and-idle-jvms](young-and-idle-jvms.md) | The ahead-of-time cache, and what wakes an idle node |
+| [steady-state](steady-state.md) | The main job's CPU over a generation's whole life, and what is left |
 | [jvm-options](jvm-options.md) | Collection pauses and recompilation |
 | [scale](scale.md) | Runs on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits |

@@ -33,6 +33,8 @@ cost 55 to 110 us on that virtual machine, whatever it did, so the count of wake
 | Heartbeats to three controllers | 55 | 6.5 | Kept |
 | Scrubbing, store maintenance, and the timers of writes and the disk | 25 | 4 | Kept |
 
+Afterwards such a node still took 27 millicores in four of four samples, because the sampler of a node's load had meanwhile added 50 wake-ups a second and 4.5 millicores.
+
 The probes alone nearly reach the goal. A follower's staleness is the sum of three probe intervals, and counts for idle generations too, so 200 ms for idle sessions would
 spend most of the limit of 1 s. Sending a node's own probe with its answer to the same peer would save a quarter of those messages (calculated).
 

@@ -1,0 +1,70 @@
+# The main job's CPU in a steady state
+
+## Problem
+
+A run of 30 s was mostly compilation and a fixed cost per generation, and it left out the flushes, merges, term directory and seal that its events caused. At `43a9ebe2`, on 12
+shared Intel cores, such a run took 249 us per event, and the work that it had put off 389. Calculated for hourly generations, an event cost 253 us, against a floor of 30.
+The goal was 0.75 times that commit's cost.
+
+## The measurement
+
+`convoy bench --steady-state` takes whole generations to their seal, and fits a line through a large and a nearly empty one. [Performance](../docs/performance.md#steady-state) has the results.
+The goal is missed: `ac86830f` costs 0.90 times as much as `43a9ebe2`. [Packing once](packed-frames.md) and sealing from the log's variables came after that commit.
+
+| Runs in order, us per event | `43a9ebe2` | `ac86830f` |
+|---|---|---|
+| Total, without the fixed cost | 260, 240, 233 | 226, 210, 216 |
+| During the load | 185, 171, 157 | 157, 151, 158 |
+| Rollover and flush, with the fixed cost | 42, 37, 37 | 38, 33, 34 |
+| Seal, with the fixed cost | 71, 71, 77 | 71, 64, 64 |
+| The fixed cost in those two rows | 39, 40, 40 | 42, 41, 42 |
+| Compiler threads in all rows | 21, 19, 20 | 23, 22, 22 |
+| A search alone, us | 729, 727, 771 | 747, 720, 679 |
+
+The mode is still short of a true steady state. With a warm-up of 50 s, compilers took a tenth of the total, and the first 5 s of the load took 20 to 26 cores against 14 to 18 later. A generation
+of 4.5 million events merges little, so cheaper merges hardly show. The searches' time windows reach into the warm-up's sealed files, which a real generation enters only after
+an hour, and which the page pool does not serve. That may be why a search did not get cheaper; it was not isolated.
+
+## What each change gained
+
+| Change | Gain by itself |
+|---|---|
+| [Page pool](page-pool.md) | 116-143 to 72-82 us per search in `SearchBenchmark` |
+| [Value plans](value-plans.md) | 0.2 to 0.5 us per event and copy in `EngineBenchmark` |
+| [Omitted columns](omitted-columns.md) | Not measured by itself. A profile gave indexing and flushing 2.2 us per event and leader copy |
+| [Id checks](id-checks.md) | A profile gave 9 us per id and generation to the term directory, and 1.1 us to the lookup that replaces it |
+| A copy's role and voters are cached | Not measured by itself. A profile gave their lookups 2.5 us per event in two regions |
+| Merges count tokens from the postings' lengths | Not measured by itself. It saves one of two passes over the postings of text |
+
+## What stands in the way
+
+Profiles with async-profiler: two regions of three nodes on four EPYC cores, 400 streams, 15,000 events/s, after the page pool and the value plans. The last two rows are of a generation of 1.5 million events in 40 streams.
+
+| us per event | Leader | One follower |
+|---|---|---|
+| Searches: HTTP, parsing, coordination and matching | | 27 |
+| Bulk requests and validation | 11 | |
+| Packing, unpacking | 4 | 6 |
+| Transport and log | 8 | 5 |
+| Replication loop | 10 | 7 |
+| Apply | 3 | 2 |
+| Index, flush and merge | 8 | 11 |
+| Controllers, heartbeats and timers | 6 | 6 |
+| Seal, both regions together | 13 | |
+| Term directory, both regions together | 8 | |
+
+No method has more than 2% of the samples, apart from the kernel's task switch with 7%. With 400 streams a record has about four events, and each copy handles it
+several times, with cold caches each time: indexing takes 2.2 us per event on a follower's copy and 1.3 us in a flush's single pass. Larger records, or fewer wake-ups per record, would gain more than any loop.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| A term directory from sealed files, once per region | A generation is sealed an hour after its rollover, and lookups and id checks need it indexed before. Of the directory's 1.35 us per event and copy, only the scan and the first sort (0.6) could be shared, less the cost of a download. The rest merges runs, which differ by node |
+| Raw spill files in the term directory | Calculated from that profile: 0.2 us per event and copy |
+| Followers' backups that download merged segments | See [omitted columns](omitted-columns.md#followers-backups-that-download-merged-segments) |
+
+## Wrong guesses
+
+- Four cores cannot warm up nine JVMs: after two minutes a search still took 2.6 ms. Profiles there must leave out the compiler threads.
+- A forced merge of a stream also reaches its empty write index, which made the backups write columns for the whole next generation. Only a profile of the benchmark showed it.
