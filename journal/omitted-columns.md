@@ -22,7 +22,7 @@ No search can read a segment without columns: a view is not created while the sh
 ## What the bounds cost
 
 Calculated for 400 streams by Zipf at 300,000 events/s: the bound per copy lets backups omit half of the events, and the bound per node two thirds of that half on 200 nodes.
-Where 35 nodes hold all written copies, as in the run at full size, the bound per node is reached after about eight minutes of an hour.
+Where 35 nodes hold all written copies, as in the run at full size, the bound per node is reached after about eight minutes of an hour (calculated).
 Building one copy's segments on several threads would raise both.
 
 ## Followers' backups that download merged segments

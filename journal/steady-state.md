@@ -53,7 +53,7 @@ Profiles with async-profiler: two regions of three nodes on four EPYC cores, 400
 | Seal, both regions together | 13 | |
 | Term directory, both regions together | 8 | |
 
-No method has more than 2% of the samples, apart from the kernel's task switch with 7%. With 400 streams a record has about four events, and each copy handles it
+No method has more than 4% of the samples, apart from the kernel's task switch with 7%. With 400 streams a record has about four events, and each copy handles it
 several times, with cold caches each time: indexing takes 2.2 us per event on a follower's copy and 1.3 us in a flush's single pass. Larger records, or fewer wake-ups per record, would gain more than any loop.
 
 ## Not built
