@@ -17,7 +17,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -25,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 final class FieldSource {
 
   private static final MappedField INDEX_FIELD = Fields.createField("_index", FieldType.KEYWORD);
+
+  private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
 
   private final String operation;
   private final String name;
@@ -117,7 +121,10 @@ final class FieldSource {
     return number;
   }
 
-  /** Returns the bucket key that {@code text} spells for {@code field}. */
+  /**
+   * Returns a value that compares equal to the bucket key that {@code text} spells for {@code
+   * field}.
+   */
   Object parseKey(MappedField field, String text) {
     FieldType type = field.type();
     if (type.isStoredAsTerm()) {
@@ -127,14 +134,26 @@ final class FieldSource {
       return parser.parseStoredValue(field, text);
     }
     BigDecimal number = Options.parseDecimal(name, text);
-    Number unsigned = type.isFloatingPoint() ? null : Values.findUnsigned(number);
+    // Every mapping must read one number: digits exactly, and other notations as a double.
+    if (!INTEGER.matcher(text).matches()) {
+      return number.doubleValue() + 0.0;
+    }
+    Number unsigned = Values.findUnsigned(number);
     if (unsigned != null) {
       return unsigned;
     }
-    if (!type.isFloatingPoint() && number.compareTo(BigDecimal.valueOf(number.longValue())) == 0) {
-      return number.longValue();
+    return number.toBigInteger().bitLength() < Long.SIZE
+        ? (Object) number.longValue()
+        : (Object) number.doubleValue();
+  }
+
+  /** Returns how the merge spells this shard's keys as keywords, or null if it never does. */
+  @Nullable Function<Object, String> findKeyFormatter(ShardContext shard) {
+    if (!mayConvertKeys(shard)) {
+      return null;
     }
-    return Values.decodeKey(FieldType.DOUBLE, FieldType.DOUBLE.encodeDouble(number.doubleValue()));
+    KeywordText text = shard.getLookup().findKeywordText(name);
+    return text == null ? Values::formatKey : text::formatKey;
   }
 
   /** Returns the text of a bucket key. */

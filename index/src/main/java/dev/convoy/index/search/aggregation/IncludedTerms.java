@@ -18,6 +18,8 @@ import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.LongHashSet;
@@ -66,7 +68,9 @@ final class IncludedTerms {
     if (include.isMissingNode() && exclude.isMissingNode()) {
       return keys;
     }
-    MappedField field = source.getField(shard);
+    Function<Object, String> formatter = source.findKeyFormatter(shard);
+    MappedField own = source.getField(shard);
+    MappedField field = formatter == null ? own : Fields.createField(own.name(), FieldType.KEYWORD);
     if ((includePattern != null || excludePattern != null) && field.type() != FieldType.KEYWORD) {
       throw Fields.createTypeError(field, "a regular expression in include or exclude");
     }
@@ -82,8 +86,9 @@ final class IncludedTerms {
       }
       encoded.truncate(0);
       keys.writeKey(candidates[i], encoded);
-      Object value =
+      Object key =
           Objects.requireNonNull(Values.read(new ByteReader(encoded.array(), 0, encoded.length())));
+      Object value = formatter == null ? key : formatter.apply(key);
       if ((!include.isArray() || included.contains(value))
           && !excluded.contains(value)
           && acceptsText(value.toString())) {
@@ -108,7 +113,7 @@ final class IncludedTerms {
         ? values
             .valueStream()
             .map(value -> source.parseKey(field, Options.toText("include", value)))
-            .collect(Collectors.toSet())
+            .collect(Collectors.toCollection(() -> new TreeSet<>(Values::compare)))
         : Set.of();
   }
 

@@ -117,6 +117,7 @@ public final class CardinalityAggregator implements Aggregator {
     private boolean hashesIntegers() {
       return keyConverter == null
           && source.type().isStoredAsLong()
+          && source.type() != FieldType.UNSIGNED_LONG
           && !source.type().isFloatingPoint();
     }
 

@@ -105,6 +105,10 @@ public final class Fields {
     return types.contains(FieldType.DATE) ? FieldType.DATE : FieldType.LONG;
   }
 
+  public static boolean hasUnsignedType(List<MappedField> fields) {
+    return fields.stream().anyMatch(field -> field.type() == FieldType.UNSIGNED_LONG);
+  }
+
   /** Returns the 400 for a query, sort or aggregation that cannot use this type of field. */
   public static ConvoyException createTypeError(MappedField field, String operation) {
     return ConvoyException.illegalArgument(

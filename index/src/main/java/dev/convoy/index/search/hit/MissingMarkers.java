@@ -2,6 +2,7 @@ package dev.convoy.index.search.hit;
 
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class MissingMarkers {
   private final boolean isLargest;
   private final boolean acceptsIntegerMarker;
 
+  /** False beside an {@code unsigned_long}, whose values an escaped largest long would pass. */
+  private final boolean acceptsLongMarker;
+
   /**
    * @param commonType holds the values of all of {@code definitions}
    */
@@ -37,6 +41,11 @@ final class MissingMarkers {
       hadIntegerMarker |= hasIntegerMarker(definition.type());
     }
     this.acceptsIntegerMarker = hadIntegerMarker && !isSum && !hasIntegerMarker(type);
+    this.acceptsLongMarker =
+        type != FieldType.LONG
+            && type != FieldType.DATE
+            && type != FieldType.UNSIGNED_LONG
+            && !(isLargest && Fields.hasUnsignedType(definitions));
   }
 
   /** Returns the value by which a document without the field sorts, and which its hit shows. */
@@ -88,10 +97,7 @@ final class MissingMarkers {
 
   private boolean equalsOtherMarker(long value) {
     return (acceptsIntegerMarker && value == getIntegerMarker())
-        || (type != FieldType.LONG
-            && type != FieldType.DATE
-            && type != FieldType.UNSIGNED_LONG
-            && value == getLongMarker());
+        || (acceptsLongMarker && value == getLongMarker());
   }
 
   private long getIntegerMarker() {
