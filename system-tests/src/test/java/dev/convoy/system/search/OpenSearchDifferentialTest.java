@@ -211,8 +211,13 @@ final class OpenSearchDifferentialTest {
   /**
    * OpenSearch skips documents once it has counted {@code track_total_hits} of them, and a sort can
    * then lose hits, depending on its segments. The hits therefore come from an exhaustive search.
+   *
+   * <p>It also passes the last sort value of finished shards to the others, which can then omit all
+   * of their hits. Generated searches therefore use {@code dfs_query_then_fetch}, which does not.
    */
-  private static JsonNode fetchExpectedResponse(String method, String path, Object body) {
+  private static JsonNode fetchExpectedResponse(String method, String target, Object body) {
+    String path =
+        body instanceof ObjectNode ? target + "&search_type=dfs_query_then_fetch" : target;
     JsonNode expected = normalize(openSearch.send(method, path, body), body);
     if (body instanceof ObjectNode search
         && search.has("track_total_hits")
