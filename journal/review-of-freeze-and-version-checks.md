@@ -28,5 +28,5 @@ A model tester that wrote none of these changes read the modified files of `simu
 ## Runs on real processes
 
 The same tester compared searches with OpenSearch 3.5 and with their own pages, and recorded clients under faults. It found [types-1](bugs/types-1-cardinality-counts-unsigned-twice.md) to
-[types-4](bugs/types-4-terms-include-beside-keyword.md), and no lost write. It wrongly suspected that shared packed channels give a follower with a limited certificate other indices' records: such a
+[types-6](bugs/types-6-composite-repeats-double-without-exponent.md), and no lost write. It wrongly suspected that shared packed channels give a follower with a limited certificate other indices' records: such a
 session is never packed, and two heap dumps of the follower held none.
