@@ -79,3 +79,49 @@ A driver with a 20 GiB heap took 70 s to touch it; 8 GiB is enough.
 ## Second run: aceaef4a
 
 The question: do frozen generations, bounded deltas, handovers from slow nodes, search replicas for hot shards, ZGC and thread priorities hold at this size, and what breaks next?
+
+The machines were noisier than in the first run: the host took 6% of the median machine's time, 26% at p90, and over 15% on 48 of 200. The idle round trip was 3.1 ms at p50 and 25 ms at p99.
+The stores had 8 cores and the drivers 4. **All four drivers searched 168 generations,** where one had in the first run. The two runs therefore compare neither machines nor workloads, and show no gain or loss of latency.
+
+**No answer was wrong,** in 6.3 million searches and the final counts. The failover now works. The latency limits were missed by more than before, and the followers could not serve the searches.
+
+| | Limit of the hardware | First measured minute, before the rollover | Whole run, per driver | Requirement |
+|---|---|---|---|---|
+| Acknowledgement, p50 / p99, ms | 22 / 74 | 143 / 1,750, on the nodes | 1,100-4,800 / 20,000-23,000 | p99 100 |
+| Searches answered per second | | 19,600 | 14,400 together; 154,000 got 429 | 25,000 |
+| Search, p50 / p99, ms | 7 / 39 | 42 / 4,000, on the nodes | Unbounded: the drivers queued | p99 50 |
+| Staleness, p99, s | 0.17 | 8-45 | 18-43 | 1 |
+| CPU per event, us | 30 | 428 | 717 after the rollover | |
+| Home cut off, with 79,700 shards and only a write probe: until east acknowledges, s | 15, the lease | | 19, and it stayed writable | 20 |
+| From the end of that partition until reads are complete, s | | | Under 8 | 20 |
+
+| Phase | Half of the machines, s | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| Start until HTTP listens, 329 nodes | 20.8 | 23.6 | 33.9 | A slower machine |
+| Create and seal 67,200 shards, 52 primaries | 692 | 796 | 838 | Not traced |
+| The other copies have the sealed files, 116 nodes | 711 | 900 | 966 | Waiting for the primaries |
+| 400 rollovers under load, per driver | | | 1.0-4.1 | |
+
+| Machines, in that minute | Count | Computing: p50, p90, max | Sending | Disk | Stolen | Idle | Queued |
+|---|---|---|---|---|---|---|---|
+| Home primaries | 12 | 35, 50, 52 | 19 | 3 | 11 | 29 | 87 |
+| Home backups | 24 | 12, 14, 14 | 13 | 6 | 12 | 59 | 9 |
+| Other home nodes | 164 | 3, 5, 9 | 6 | 0 | 10 | 83 | 2 |
+| Follower nodes with written copies | 78 | 46, 58, 67 | 19 | 0 | 10 | 24 | 179 |
+| Other follower nodes | 42 | 30, 40, 53 | 17 | 0 | 17 | 36 | 89 |
+
+The followers were **busy**, nearly all of them this time. Home still **waited** for its slowest primaries.
+
+### What stands in the way, worst first
+
+1. **A search of a stream costs time for each generation.** Searches took 230 of the 428 us, which is 3.5 ms each. In 23,000 samples of the search path on 13 busy nodes, executing the search was 22%. Choosing a copy per shard
+   (`CopySelector.selectNode`) was 21%, opening each shard (`LocalReader.openShard`) 23%, and asking the term directory about it (`DeferredShards`) 10%. The shortcuts for sets of idle shards evidently did not apply. That handovers,
+   hedges, unavailable copies and different voters within a stream disable them is read from the code, and not measured. On one node, which has none of these, such a lookup takes 0.8 ms.
+2. **The relief of overloaded groups ran away.** After the rollover, at an unchanged 25,000 events/s per group, each group went from one replica set to seven or eight within two minutes, in three further rollovers. The tails that triggered it came from stolen time,
+   sealing and compilation. Each split made cold JVMs primaries and multiplied the shards of each search, so bulks rose to 20 s and searches fell to 2,500 a second. 400 new streams then began with eight shards each, and got 11,300 searches a second.
+3. **Idle nodes used up the limit on impairments.** A third of each region counted as losing CPU time from its first minute. The primaries that lost 36%, 29% and 22% therefore kept their roles. They committed in 91 to 791 ms at p99, and the median one in 33.
+4. **Each bulk waits for 12 primaries.** On these machines that alone allows no p99 under 48 to 74 ms. A primary's threads were queued for 87% of the time with only 35% of the cores in use, since the tunnels and the host take another 30%.
+5. **Small fixed costs of 200 mostly idle nodes:** ZGC's director took 6.7 us per event, and the load sampler 5.1. Together they exceed what stopping the search timer had saved.
+
+Also seen: `_forcemerge` of frozen generations reported failed shards on three of four drivers (`takes no writes in term 1`, `term 2 is no longer current`), and succeeded when repeated. The home region changed its Raft leader once during the preload, for an unknown reason.
+Twice the load, and a failover under load, have still not been run. The run cost 453 core-hours, of which the preload was 200 again: build the history on few machines first, or keep it.
