@@ -88,11 +88,11 @@ The stores had 8 cores and the drivers 4. **All four drivers searched 168 genera
 | | Limit of the hardware | First measured minute, before the rollover | Whole run, per driver | Requirement |
 |---|---|---|---|---|
 | Acknowledgement, p50 / p99, ms | 22 / 74 | 143 / 1,750, on the nodes | 1,100-4,800 / 20,000-23,000 | p99 100 |
-| Searches answered per second | | 19,600 | 14,400 together; 154,000 got 429 | 25,000 |
+| Searches answered per second | | 19,600 | 14,400 together. 154,000 searches and 198,000 events failed | 25,000 |
 | Search, p50 / p99, ms | 7 / 39 | 42 / 4,000, on the nodes | Unbounded: the drivers queued | p99 50 |
 | Staleness, p99, s | 0.17 | 8-45 | 18-43 | 1 |
 | CPU per event, us | 30 | 428 | 717 after the rollover | |
-| Home cut off, with 79,700 shards and only a write probe: until east acknowledges, s | 15, the lease | | 19, and it stayed writable | 20 |
+| Home cut off, with 79,700 shards and only a write probe: until east acknowledges, s | 15, the lease | | 19-20, and it stayed writable | 20 |
 | From the end of that partition until reads are complete, s | | | Under 8 | 20 |
 
 | Phase | Half of the machines, s | 90% | Last | Why the last was last |
@@ -118,7 +118,7 @@ The followers were **busy**, nearly all of them this time. Home still **waited**
    (`CopySelector.selectNode`) was 21%, opening each shard (`LocalReader.openShard`) 23%, and asking the term directory about it (`DeferredShards`) 10%. The shortcuts for sets of idle shards evidently did not apply. That handovers,
    hedges, unavailable copies and different voters within a stream disable them is read from the code, and not measured. On one node, which has none of these, such a lookup takes 0.8 ms.
 2. **The relief of overloaded groups ran away.** After the rollover, at an unchanged 25,000 events/s per group, each group went from one replica set to seven or eight within two minutes, in three further rollovers. The tails that triggered it came from stolen time,
-   sealing and compilation. Each split made cold JVMs primaries and multiplied the shards of each search, so bulks rose to 20 s and searches fell to 2,500 a second. 400 new streams then began with eight shards each, and got 11,300 searches a second.
+   sealing and compilation. Each split made cold JVMs primaries and multiplied the shards of each search, so bulks rose to 20 s and three drivers got under 700 searches a second each. 400 new streams then began with seven or eight shards each, and got 11,300 searches a second.
 3. **Idle nodes used up the limit on impairments.** A third of each region counted as losing CPU time from its first minute. The primaries that lost 36%, 29% and 22% therefore kept their roles. They committed in 91 to 791 ms at p99, and the median one in 33.
 4. **Each bulk waits for 12 primaries.** On these machines that alone allows no p99 under 48 to 74 ms. A primary's threads were queued for 87% of the time with only 35% of the cores in use, since the tunnels and the host take another 30%.
 5. **Small fixed costs of 200 mostly idle nodes:** ZGC's director took 6.7 us per event, and the load sampler 5.1. Together they exceed what stopping the search timer had saved.
