@@ -1,7 +1,7 @@
 package dev.convoy.model.freeze;
 
 import com.google.protobuf.ByteString;
-import dev.convoy.model.EntryInterner;
+import dev.convoy.model.format.EntryInterner;
 import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexInfoOrBuilder;

@@ -14,7 +14,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import dev.convoy.model.CorruptDataException;
-import dev.convoy.model.EntryInterner;
+import dev.convoy.model.format.EntryInterner;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.model.proto.ClusterInfo;

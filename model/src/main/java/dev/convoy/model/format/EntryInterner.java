@@ -1,4 +1,4 @@
-package dev.convoy.model;
+package dev.convoy.model.format;
 
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
