@@ -30,3 +30,6 @@ A model tester that wrote none of these changes read the modified files of `simu
 The same tester compared searches with OpenSearch 3.5 and with their own pages, and recorded clients under faults. It found [types-1](bugs/types-1-cardinality-counts-unsigned-twice.md) to
 [types-6](bugs/types-6-composite-repeats-double-without-exponent.md), and no lost write. It wrongly suspected that shared packed channels give a follower with a limited certificate other indices' records: such a
 session is never packed, and two heap dumps of the follower held none.
+
+One run of `check_rolling_upgrade.py` with `--processes 1` proved nothing. Its clients create no key group while their last write is unanswered, and stop writing to a group after five unknown outcomes.
+The first node stopped while there was only one group, so they only read from then on.
