@@ -175,7 +175,7 @@ final class CompositeAggregation extends BucketAggregation {
     }
     List<@Nullable Object> afterValues = new ArrayList<>();
     for (CompositeSource source : sources) {
-      afterValues.add(source.parseValue(source.field.getField(shard), after.get(source.name)));
+      afterValues.add(source.parseValue(shard, after.get(source.name)));
     }
     long low = 0;
     for (long high = keys.count; low < high; ) {

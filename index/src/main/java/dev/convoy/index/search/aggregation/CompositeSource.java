@@ -94,7 +94,8 @@ final class CompositeSource {
   }
 
   /** Parses the value of this source in {@code after}, as {@link #readValue} would return it. */
-  @Nullable Object parseValue(MappedField definition, JsonNode value) {
+  @Nullable Object parseValue(ShardContext shard, JsonNode value) {
+    MappedField definition = field.getField(shard);
     if (value.isNull()) {
       if (missing == OrderedKeys.Missing.NOWHERE) {
         throw ConvoyException.illegalArgument(
@@ -105,7 +106,8 @@ final class CompositeSource {
     boolean isEpochMillis = definition.type() == FieldType.DATE && value.isNumber();
     return field.parseKey(
         isEpochMillis ? Fields.createField(name, FieldType.LONG) : definition,
-        Options.toText("after", value));
+        Options.toText("after", value),
+        shard);
   }
 
   int compareValues(@Nullable Object left, @Nullable Object right) {
@@ -137,7 +139,7 @@ final class CompositeSource {
       return;
     }
     String text = Objects.requireNonNull(field.formatValue(context, value));
-    if (Values.compare(field.parseKey(definition, text), value) != 0) {
+    if (Values.compare(field.parseDate(definition, text), value) != 0) {
       throw ConvoyException.illegalArgument(
           "the [format] of source [%s] loses precision, so [%s] cannot be an [after_key]"
               .formatted(name, text));

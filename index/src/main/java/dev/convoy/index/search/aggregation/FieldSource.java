@@ -125,7 +125,7 @@ final class FieldSource {
    * Returns a value that compares equal to the bucket key that {@code text} spells for {@code
    * field}.
    */
-  Object parseKey(MappedField field, String text) {
+  Object parseKey(MappedField field, String text, ShardContext shard) {
     FieldType type = field.type();
     if (type.isStoredAsTerm()) {
       return type == FieldType.IP ? IpAddress.parse(text) : text;
@@ -134,9 +134,17 @@ final class FieldSource {
       return parser.parseStoredValue(field, text);
     }
     BigDecimal number = Options.parseDecimal(name, text);
+    double rounded = number.doubleValue() + 0.0;
+    // A client can write a double in any notation, such as its shortest digits padded with zeros.
+    if (type.isFloatingPoint()
+        && shard.getLookup().listTargetDefinitions(name).stream()
+            .allMatch(other -> other.type().isFloatingPoint())) {
+      return rounded;
+    }
     // Every mapping must read one number: digits exactly, and other notations as a double.
     if (!INTEGER.matcher(text).matches()) {
-      return number.doubleValue() + 0.0;
+      // The double 2^63 would compare equal to the largest long.
+      return rounded == 0x1p63 ? FieldType.decodeUnsigned(0) : (Object) rounded;
     }
     Number unsigned = Values.findUnsigned(number);
     if (unsigned != null) {
@@ -144,7 +152,11 @@ final class FieldSource {
     }
     return number.toBigInteger().bitLength() < Long.SIZE
         ? (Object) number.longValue()
-        : (Object) number.doubleValue();
+        : (Object) rounded;
+  }
+
+  long parseDate(MappedField field, String text) {
+    return parser.parseStoredValue(field, text);
   }
 
   /** Returns how the merge spells this shard's keys as keywords, or null if it never does. */

@@ -74,8 +74,8 @@ final class IncludedTerms {
     if ((includePattern != null || excludePattern != null) && field.type() != FieldType.KEYWORD) {
       throw Fields.createTypeError(field, "a regular expression in include or exclude");
     }
-    Set<Object> included = parseValues(field, include);
-    Set<Object> excluded = parseValues(field, exclude);
+    Set<Object> included = parseValues(field, include, shard);
+    Set<Object> excluded = parseValues(field, exclude, shard);
     long[] candidates = shard.listDistinctKeys(keys);
     shard.getBudget().reserveBytes(3L * Long.BYTES * candidates.length);
     var accepted = new LongHashSet();
@@ -108,11 +108,11 @@ final class IncludedTerms {
                 == partition);
   }
 
-  private Set<Object> parseValues(MappedField field, JsonNode values) {
+  private Set<Object> parseValues(MappedField field, JsonNode values, ShardContext shard) {
     return values.isArray()
         ? values
             .valueStream()
-            .map(value -> source.parseKey(field, Options.toText("include", value)))
+            .map(value -> source.parseKey(field, Options.toText("include", value), shard))
             .collect(Collectors.toCollection(() -> new TreeSet<>(Values::compare)))
         : Set.of();
   }

@@ -242,7 +242,7 @@ public final class ReferenceAggregator {
       order =
           source.compareValues(
               key == null || source.intervals == null ? key : source.intervals.getKey((Long) key),
-              source.parseValue(source.field.getField(shard), composite.after.get(source.name)));
+              source.parseValue(shard, composite.after.get(source.name)));
     }
     return order;
   }
