@@ -19,8 +19,6 @@ One primary had no idle CPU, the p99 acknowledgement stayed at 0.15-0.9 s, and n
 - **Relief needs idle nodes.** Where all nodes have the same rate, a rollover only adds work.
 - **Speed is the CPU time of a native computation,** compressing 32 KiB, relative to the median node. A Java loop would measure the JIT compiler, and CPU time per event exists only for nodes that have a role.
 - **The preference for the coordinator's zone has a limit.** With five sets in three zones, the lone primary of one zone took a third of the events, 1.67 times its part. Its coordinators now send the excess to other zones.
-- **A long tail counts as a backlog.** In a later run on 200 machines, the primaries whose process used up to 36% of the machine had a commit p99 of 12-20 ms, also at half the rate. Those at 44%, 46% and 50%, plus 20% for the network,
-  had 25, 140 and 92 ms, although their typical write took under 10 ms. So 3% of answers over 25 ms, at 65% utilization for 10 s, splits a group too. Splitting all groups would double the shards and gain the others nothing.
 
 An earlier prototype doubled a group's sets after a backlog in 8 samples of a 30 s window. It took 20 s, and then accepted 51,000 of 70,000 events/s, because the slow node kept one set.
 
@@ -34,5 +32,14 @@ A bulk takes as long as the slowest of its n requests, so its p99 is their quant
 | 24 groups of one set | 12,500 | 300 | 99.958% | 92% | 67,000 |
 | 12 groups of two sets | 12,500 | 150 | 99.916%, or 99.958% with ids | 92%, but it has half of the bulks | 134,000 |
 
-On the fleet, a primary at half the rate had a commit p99 of 20 ms, and the healthy ones at the full rate 12-16 ms. So less load gains nothing below about 65% utilization, while 24 groups would double the requests and ask
-for a stricter quantile. The 12 groups stay, and only a group whose primary is past that point splits. 24 groups were not run.
+On the fleet, a primary at half the rate had a commit p99 of 20 ms, and the healthy ones at the full rate 12-16 ms. So less load gains a healthy primary nothing, while 24 groups would double the requests and ask
+for a stricter quantile. The 12 groups stay, and only a group that is overloaded splits. 24 groups were not run.
+
+## What failed: splitting on a long tail
+
+Three primaries of one fleet run used 44-50% of their machines and had a commit p99 of 25-140 ms, so a group also split when 3% of a busy primary's answers took over 25 ms. In the next run that ran away. At an unchanged 25,000 events/s per group,
+every group went from 1 set to 7 or 8 within two minutes, in three rollovers of all 400 streams. The tails came from the machines (steal, sealing, compilation), and each split added cold primaries with tails of their own.
+The bulks' p99 rose from 0.3-1 s to 20 s, and searches fell from 4,800 to 700 a second. The unit test had assumed that less load always cures the symptom.
+
+The rule is gone. A backlog now lowers a set's capacity to no less than half of the target, so it at most doubles the sets. It counts for nothing when most groups have one, and the offered rate is the lowest of three rounds.
+A primary that manages under half of the target is therefore relieved only if it is [impaired](slow-nodes.md). These bounds have unit tests, and have not run on a fleet.

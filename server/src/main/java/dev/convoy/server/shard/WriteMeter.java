@@ -1,14 +1,11 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.model.proto.WriteStatistics;
-import java.time.Duration;
 
 /** Sums the requests to this node's primaries for the controller's survey. Thread-safe. */
 final class WriteMeter {
-  private static final long SLOW_WRITE_NANOS = Duration.ofMillis(25).toNanos();
 
   private long offeredItemCount;
-  private long slowCount;
   private GeometricMean queueDelay = new GeometricMean();
   private GeometricMean latency = new GeometricMean();
 
@@ -37,7 +34,6 @@ final class WriteMeter {
 
   synchronized void recordAnswer(long latencyNanos) {
     latency.addNanos(latencyNanos);
-    slowCount += latencyNanos > SLOW_WRITE_NANOS ? 1 : 0;
   }
 
   /** Returns the statistics since the previous call. */
@@ -48,10 +44,8 @@ final class WriteMeter {
             .setLatencyMicros(latency.getMicros())
             .setQueueDelayMicros(queueDelay.getMicros())
             .setOfferedItemCount(offeredItemCount)
-            .setSlowCount(slowCount)
             .build();
     offeredItemCount = 0;
-    slowCount = 0;
     queueDelay = new GeometricMean();
     latency = new GeometricMean();
     return statistics;

@@ -9,8 +9,10 @@ import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,15 @@ final class BurstDetector {
 
   /** A primary with a backlog should take this part of the rate that it has managed. */
   private static final double BACKLOG_TARGET_FRACTION = 0.6;
+
+  /**
+   * A backlog can be the machine's and not the load's, and new primaries then have one too. So it
+   * gives a group at most twice the sets that its rate requires.
+   */
+  private static final double MIN_BACKLOG_CAPACITY_FRACTION = 0.5;
+
+  /** A backlog in more groups, and in most of them, is general and relieves none. */
+  private static final int MAX_UNRELATED_BACKLOGS = 2;
 
   /** Below this part of the target rate, a group is not the cause of its primary's backlog. */
   private static final double MIN_BACKLOG_RATE_FRACTION = 0.2;
@@ -110,6 +121,7 @@ final class BurstDetector {
     private final Transaction transaction;
     private final NodeLoads nodeLoads;
     private final int targetRate;
+    private final boolean isBacklogGeneral;
 
     Demand(Transaction transaction, NodeLoads nodeLoads) {
       this.transaction = transaction;
@@ -119,14 +131,28 @@ final class BurstDetector {
           Streams.listWriteIndices(transaction.getState()).stream()
               .filter(index -> !index.hasFollow())
               .toList();
+      Set<Integer> writtenGroups = new HashSet<>();
+      Set<Integer> backloggedGroups = new HashSet<>();
       for (IndexInfo index : indices) {
         for (ShardPlacement shard : transaction.listShards(index)) {
           double rate = getAcceptedRate(index, shard);
+          if (rate > 0) {
+            writtenGroups.add(index.getPlacementGroup());
+            if (nodeLoads.hasBacklog(shard.getPrimary())) {
+              backloggedGroups.add(index.getPlacementGroup());
+            }
+          }
           primaryRates.merge(shard.getPrimary(), rate, Double::sum);
           shard.getVotersList().forEach(node -> voterRates.merge(node, rate, Double::sum));
         }
       }
+      isBacklogGeneral =
+          backloggedGroups.size() > Math.max(MAX_UNRELATED_BACKLOGS, writtenGroups.size() / 2);
       indices.forEach(this::addIndex);
+    }
+
+    private boolean hasOwnBacklog(String node) {
+      return !isBacklogGeneral && nodeLoads.hasBacklog(node);
     }
 
     boolean isOverloaded(GroupDemand group) {
@@ -140,15 +166,19 @@ final class BurstDetector {
       return exceedsCapacity && countSpareNodes(voterRate) >= IndexSettings.DEFAULT_VOTER_COUNT;
     }
 
-    /** A backlog lowers it so far that the group counts as overloaded. */
+    /** A backlog lowers it below the rate that the primary has managed. */
     double getSetCapacity(GroupDemand group) {
       double capacity = targetRate;
       for (Map.Entry<String, Double> primary : group.acceptedRatesByPrimary.entrySet()) {
         String node = primary.getKey();
         capacity = Math.min(capacity, targetRate * nodeLoads.getRelativeCapacity(node));
-        if (nodeLoads.hasBacklog(node)
-            && primary.getValue() >= MIN_BACKLOG_RATE_FRACTION * targetRate) {
-          capacity = Math.min(capacity, BACKLOG_TARGET_FRACTION * primary.getValue());
+        if (hasOwnBacklog(node) && primary.getValue() >= MIN_BACKLOG_RATE_FRACTION * targetRate) {
+          capacity =
+              Math.min(
+                  capacity,
+                  Math.max(
+                      MIN_BACKLOG_CAPACITY_FRACTION * targetRate,
+                      BACKLOG_TARGET_FRACTION * primary.getValue()));
         }
       }
       return capacity;
@@ -187,7 +217,7 @@ final class BurstDetector {
     /** A saturated primary accepts what it can take, and not what clients send. */
     private double getOfferedRatio(String primary) {
       double acceptedRate = primaryRates.getOrDefault(primary, 0.0);
-      return nodeLoads.hasBacklog(primary) && acceptedRate > 0
+      return hasOwnBacklog(primary) && acceptedRate > 0
           ? Math.clamp(nodeLoads.getOfferedRate(primary) / acceptedRate, 1, MAX_OFFERED_RATIO)
           : 1;
     }

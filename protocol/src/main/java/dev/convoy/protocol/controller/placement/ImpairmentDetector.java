@@ -111,7 +111,7 @@ public final class ImpairmentDetector {
         updateNode(
             transaction,
             node,
-            findSymptom(transaction.getState(), node, failedLinks, faultyAddresses),
+            findSymptom(transaction.getState(), node, survey, failedLinks, faultyAddresses),
             survey);
       }
     }
@@ -254,6 +254,7 @@ public final class ImpairmentDetector {
   private Impairment findSymptom(
       ClusterState state,
       NodeInfo node,
+      ImpairmentSurvey survey,
       Map<String, Set<String>> failedLinks,
       Set<String> faultyAddresses) {
     String address = node.getTransportAddress();
@@ -273,7 +274,7 @@ public final class ImpairmentDetector {
                 ? slowNodes.findSymptom(node)
                 : Impairment.NONE;
     return node.getImpairment() != Impairment.NONE
-            || Impairments.admitsNode(state, symptom, slowNodes.isLoaded(node))
+            || Impairments.admitsNode(state, symptom, NodeLoads.hasWrites(survey.getLoad()))
         ? symptom
         : Impairment.NONE;
   }

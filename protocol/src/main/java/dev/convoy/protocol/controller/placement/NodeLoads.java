@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller.placement;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.model.proto.WriteStatistics;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +25,6 @@ public final class NodeLoads {
   /** The weight of the newest round in an average. */
   private static final double ROUND_WEIGHT = 0.3;
 
-  /** A bulk waits for 12 primaries, so this part of one's answers decides the bulks' tail. */
-  private static final double MAX_SLOW_WRITE_FRACTION = 0.03;
-
-  private static final int MIN_LONG_TAIL_ROUNDS = 10;
-
-  /** A primary's JIT compiler keeps it busy for about this long. */
-  static final int COMPILATION_ROUNDS = 30;
-
   private static final long BACKLOG_LATENCY_MICROS = 50_000;
   private static final long BACKLOG_QUEUE_DELAY_MICROS = 20_000;
   private static final int MIN_BACKLOG_ROUNDS = 3;
@@ -50,9 +43,8 @@ public final class NodeLoads {
     NodeLoad load = NodeLoad.getDefaultInstance();
     int writeRounds;
     int backlogRounds;
-    int longTailRounds;
     double utilization;
-    double slowWriteFraction;
+    final double[] offeredRates = new double[MIN_BACKLOG_ROUNDS];
 
     History(long sessionId) {
       this.sessionId = sessionId;
@@ -60,19 +52,11 @@ public final class NodeLoads {
 
     void addRound(NodeLoad newLoad) {
       load = newLoad;
-      WriteStatistics writes = load.getWrites();
-      writeRounds = Math.min(COMPILATION_ROUNDS + 1, writeRounds + (hasWrites(load) ? 1 : 0));
+      writeRounds = Math.min(WARM_UP_ROUNDS + 1, writeRounds + (hasWrites(load) ? 1 : 0));
       backlogRounds = showsBacklog(load) ? backlogRounds + 1 : 0;
       utilization += ROUND_WEIGHT * (computeUtilization(load) - utilization);
-      slowWriteFraction +=
-          ROUND_WEIGHT
-              * ((double) writes.getSlowCount() / (double) Math.max(1, writes.getAnsweredCount())
-                  - slowWriteFraction);
-      boolean hasLongTail =
-          writeRounds > COMPILATION_ROUNDS
-              && utilization >= BUSY_UTILIZATION
-              && slowWriteFraction >= MAX_SLOW_WRITE_FRACTION;
-      longTailRounds = hasLongTail ? longTailRounds + 1 : 0;
+      System.arraycopy(offeredRates, 0, offeredRates, 1, offeredRates.length - 1);
+      offeredRates[0] = getOfferedRate(load);
     }
   }
 
@@ -104,9 +88,7 @@ public final class NodeLoads {
   /** Returns whether the writes to the primaries of {@code node} have been waiting for its CPU. */
   boolean hasBacklog(String node) {
     History history = histories.get(node);
-    return history != null
-        && ((isWarm(node) && history.backlogRounds >= MIN_BACKLOG_ROUNDS)
-            || history.longTailRounds >= MIN_LONG_TAIL_ROUNDS);
+    return history != null && isWarm(node) && history.backlogRounds >= MIN_BACKLOG_ROUNDS;
   }
 
   /** Returns the used part of the CPU time of {@code node} in the last few rounds. */
@@ -119,10 +101,13 @@ public final class NodeLoads {
     return getUtilization(node) >= BUSY_UTILIZATION;
   }
 
-  /** Returns the items per second that were sent to the primaries of {@code node}. */
+  /**
+   * Returns the items per second that were sent to the primaries of {@code node}. It is the lowest
+   * of the last rounds, because writes arrive in a batch after a stall.
+   */
   double getOfferedRate(String node) {
     History history = histories.get(node);
-    return history == null ? 0 : getOfferedRate(history.load);
+    return history == null ? 0 : Arrays.stream(history.offeredRates).min().orElse(0);
   }
 
   /**

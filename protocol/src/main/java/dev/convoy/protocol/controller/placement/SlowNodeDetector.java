@@ -105,13 +105,6 @@ final class SlowNodeDetector {
     return history.commits.isConfirmed() ? Impairment.SLOW_COMMITS : Impairment.NONE;
   }
 
-  /**
-   * Returns whether {@code node} was runnable for much of the time in its latest sample of steal.
-   */
-  boolean isLoaded(NodeInfo node) {
-    return getHistory(node).isLoaded;
-  }
-
   boolean hasRecovered(NodeInfo node) {
     History history = getHistory(node);
     return history.normalRounds >= history.recoveryRounds;

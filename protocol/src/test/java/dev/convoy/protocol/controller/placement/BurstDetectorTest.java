@@ -18,9 +18,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +39,6 @@ class BurstDetectorTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private FleetFixture fleet;
   private ToDoubleFunction<String> getMaxRate = _ -> MAX_PRIMARY_RATE;
-  private double longTailRate = Double.MAX_VALUE;
   private ToIntFunction<String> getSpeed = _ -> 1_000;
 
   @ParameterizedTest
@@ -72,23 +75,33 @@ class BurstDetectorTest {
   void primaryThatSaturatesBelowTheTargetRateIsRelieved() {
     createSettledFleet(200);
     String weakNode = listWriteShards(fleet.leader, 100).getFirst().getPrimary();
-    getMaxRate = node -> node.equals(weakNode) ? 12_000 : MAX_PRIMARY_RATE;
+    getMaxRate = node -> node.equals(weakNode) ? 16_000 : MAX_PRIMARY_RATE;
 
     runSeconds(10);
 
-    assertThat(sumOfferedRates().getOrDefault(weakNode, 0.0)).isLessThan(12_000);
+    assertThat(sumOfferedRates().getOrDefault(weakNode, 0.0)).isLessThan(16_000);
     assertNoRolloverFollows();
   }
 
   @Test
-  void busyPrimariesWithALongTailAreRelievedWithoutABacklog() {
+  void backlogOfTheMachinesAtMostDoublesTheSetsOfAGroup() {
     createSettledFleet(200);
-    longTailRate = 0.95 * findMaxOfferedRate();
-
-    runSeconds(25);
-
-    assertThat(findMaxOfferedRate()).isLessThan(longTailRate);
-    assertNoRolloverFollows();
+    int group = findGroup(100);
+    for (int second = 0; second < 180; second++) {
+      Set<String> primaries =
+          IntStream.range(0, STREAM_COUNT)
+              .filter(rank -> findGroup(rank) == group)
+              .boxed()
+              .flatMap(rank -> listWriteShards(fleet.leader, rank).stream())
+              .map(ShardPlacement::getPrimary)
+              .collect(Collectors.toSet());
+      Map<String, Double> rates = sumOfferedRates();
+      getMaxRate =
+          node ->
+              primaries.contains(node) ? 0.95 * rates.getOrDefault(node, 0.0) : MAX_PRIMARY_RATE;
+      runSeconds(1);
+    }
+    assertThat(listWriteShards(fleet.leader, 100)).hasSize(2);
   }
 
   @Test
@@ -103,14 +116,14 @@ class BurstDetectorTest {
   }
 
   @Test
-  void backlogThatNoSplitCuresCausesFewRollovers() {
+  void backlogOfMostGroupsCausesNoRolloverDespiteIdleNodes() {
     createSettledFleet(200);
-    getMaxRate = _ -> 7_000;
+    int indexCount = countIndices();
+    getMaxRate = _ -> 15_000;
 
-    runSeconds(300);
+    runSeconds(120);
 
-    assertThat(fleet.leader.getState().streams().values())
-        .allMatch(stream -> stream.getIndexUuidsCount() <= 6);
+    assertThat(countIndices()).isEqualTo(indexCount);
   }
 
   @Test
@@ -155,6 +168,11 @@ class BurstDetectorTest {
     int indexCount = countIndices();
     runSeconds(120);
     assertThat(countIndices()).isEqualTo(indexCount);
+  }
+
+  private int findGroup(int rank) {
+    long uuid = listWriteShards(fleet.leader, rank).getFirst().getKey().getIndexUuid();
+    return Objects.requireNonNull(fleet.leader.getState().indices().get(uuid)).getPlacementGroup();
   }
 
   private int countIndices() {
@@ -205,13 +223,10 @@ class BurstDetectorTest {
           NodeLoad.newBuilder()
               .setIntervalMillis(1_000)
               .setCoreCount(2)
-              .setCpuMillis(rate > longTailRate ? 1_000 : 600)
-              .setRunnableMillis(rate > longTailRate ? 1_500 : 900)
               .setProcessorSpeed(getSpeed.applyAsInt(node.getName()));
       load.getWritesBuilder()
           .setAnsweredCount(rate > 0 ? 300 : 0)
           .setOfferedItemCount((long) rate)
-          .setSlowCount(rate > longTailRate ? 20 : 1)
           .setQueueDelayMicros(delayMicros)
           .setLatencyMicros(delayMicros + 4_000);
       loads.put(node, load.build());

@@ -200,12 +200,14 @@ class SlowNodeDetectorTest {
   }
 
   @Test
-  void stealImpairsAnEighthOfIdleNodesAndAThirdOfLoadedOnes() {
+  void stealOnNodesWithoutWritesLeavesRoomForWritePrimaries() {
     Set<String> nodes = Set.of("home-0", "home-1", "home-2", "home-3");
     runRounds(
         10,
         (node, load) ->
-            load.setRunnableMillis(500).setStolenMillis(nodes.contains(node) ? 300 : 0));
+            load.clearWrites()
+                .setRunnableMillis(1_400)
+                .setStolenMillis(nodes.contains(node) ? 400 : 0));
     assertThat(listImpairments()).hasSize(1);
     runRounds(
         10,
