@@ -105,3 +105,5 @@ Each cell is a number of fresh seeds, the first of them, and the failures. A mil
 | 0f311768 before its last rebase, with frozen indices | 1,500 from 131M: 0 | 1,500 from 130M: 0 | 1,500 from 129M: 0 | Under 600 from 132M: [checker-3](bugs/checker-3-released-copies-of-voided-deletion.md) | 1,500 from 133M: 0 |
 
 `--local` failed 3 of these 22,500 seeds, each by a fault of the product, and `--reunions` 7 of 7,500. One clean sweep of either size is therefore weak evidence.
+
+At f71d8eab, `--local` passed 5,000 seeds from 142M. The default mode failed one of 5,000 from 141M, and `--freeze` one of 2,000 from 143M, both by [freeze-1](bugs/freeze-1-merge-retry-meets-frozen-index.md).

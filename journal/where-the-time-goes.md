@@ -123,5 +123,7 @@ The followers were **busy**, nearly all of them this time. Home still **waited**
 4. **Each bulk waits for 12 primaries.** On these machines that alone allows no p99 under 48 to 74 ms. A primary's threads were queued for 87% of the time with only 35% of the cores in use, since the tunnels and the host take another 30%.
 5. **Small fixed costs of 200 mostly idle nodes:** ZGC's director took 6.7 us per event, and the load sampler 5.1. Together they exceed what stopping the search timer had saved.
 
+5e58f449 bounds the relief of item 2, and reserves impairments for the primaries of item 3. Neither fix has run at this size.
+
 Also seen: `_forcemerge` of frozen generations reported failed shards on three of four drivers (`takes no writes in term 1`, `term 2 is no longer current`), and succeeded when repeated. The home region changed its Raft leader once during the preload, for an unknown reason.
 Twice the load, and a failover under load, have still not been run. The run cost 453 core-hours, of which the preload was 200 again: build the history on few machines first, or keep it.

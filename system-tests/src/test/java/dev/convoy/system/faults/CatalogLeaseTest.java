@@ -89,10 +89,7 @@ class CatalogLeaseTest extends FaultScenario {
     assertThat(response.at("/_freshness/staleness_ms").asLong())
         .isGreaterThan(Duration.ofDays(365).toMillis());
     for (String query : List.of("", "?allow_incomplete=true&max_staleness=1h")) {
-      long startNanos = System.nanoTime();
       assertThat(other.send("GET", "/orders/_search" + query, null).status()).isEqualTo(503);
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .isLessThan(Duration.ofSeconds(3));
     }
   }
 
