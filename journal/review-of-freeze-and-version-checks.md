@@ -33,3 +33,17 @@ session is never packed, and two heap dumps of the follower held none.
 
 One run of `check_rolling_upgrade.py` with `--processes 1` proved nothing. Its clients create no key group while their last write is unanswered, and stop writing to a group after five unknown outcomes.
 The first node stopped while there was only one group, so they only read from then on.
+
+## Unit tests and scripts, up to 87341596
+
+A model read these changes, and ran nothing. Four tests and one script became weaker, and are not yet restored.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `CommitVerifierTest` | **Weaker** | It empties the page pool before the scrub too, so a scrub that trusted pooled pages would pass. The product's scrub bypasses the pool. Omit that eviction for `verifyFiles` |
+| `SealedSegmentTest` | **Weaker** | The wrong row is tested only in a follower's fallback. A leader that omitted the final `verifyWithDictionary` would pass |
+| `BurstDetectorTest` | **Weaker** | The weak primary takes 16,000 events/s instead of 12,000, and no test checks the limit of five generations any more. The bounds against a runaway are new |
+| The script of bursts-1 | **Weaker** | Its target is the accepted rate instead of twice that, so a primary that saturates far below the target may stay unrelieved |
+| `CatalogLeaseTest` | **Weaker** | Its timed assertion was removed, so a 503 after 10 s passes. It needs an untimed test of `CatalogGate` and `CatalogBarrier` |
+| `FailoverAgentTest` | As strict, with a gap | No case checks that a reachable member that knows a rival prevents the early end of the wait after a boot |
+| `SegmentInputTest`, `LateDamageTest`, `RowVerifierTest`, `FailureDetectorTest`, `OpenSearchDifferentialTest`, `RejectedRequestTest` | As strict | |
