@@ -107,3 +107,4 @@ Each cell is a number of fresh seeds, the first of them, and the failures. A mil
 `--local` failed 3 of these 22,500 seeds, each by a fault of the product, and `--reunions` 7 of 7,500. One clean sweep of either size is therefore weak evidence.
 
 At f71d8eab, `--local` passed 5,000 seeds from 142M. The default mode failed one of 5,000 from 141M, and `--freeze` one of 2,000 from 143M, both by [freeze-1](bugs/freeze-1-merge-retry-meets-frozen-index.md).
+At 87341596, the default mode failed one of 5,000 from 144M, again by freeze-1. `--reunions` passed 1,500 from 145M, and `--undelete` failed [two](bugs/undelete-9-snapshot-succeeds-before-tail.md) of 1,500 from 146M.
