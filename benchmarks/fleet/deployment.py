@@ -26,7 +26,7 @@ def generate_certificates(fleet: Fleet) -> None:
 def build_node_configuration(fleet: Fleet, node: Machine, bind_host: str, data_directory: Path) -> dict[str, object]:
     stores = {
         region: {
-            "endpoint": f"http://{fleet.get_store_address(region)}",
+            "endpoint": fleet.select_store_url(region, node),
             "region": "us-east-1",
             "bucket": BUCKET,
             "access_key": STORE_ACCESS_KEY,
@@ -60,10 +60,16 @@ def start_node(fleet: Fleet, node: Machine, bind_host: str, data_directory: Path
     start_server([str(fleet.convoy), "node", "--config", str(configuration_path)], {"CONVOY_JAVA_OPTS": java_options}, log_directory)
 
 
-def start_store(fleet: Fleet, bind_host: str, data_directory: Path, log_directory: Path) -> None:
+def start_store(fleet: Fleet, store: Machine, bind_host: str, data_directory: Path, log_directory: Path) -> None:
+    """The store machines of a region stripe each object without parity, and must use the same `data_directory`."""
     (data_directory / BUCKET).mkdir(parents=True, exist_ok=True)
     environment = {"MINIO_ROOT_USER": STORE_ACCESS_KEY, "MINIO_ROOT_PASSWORD": STORE_SECRET_KEY, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}
-    command = [str(fleet.directory / "minio"), "server", "--address", f"{bind_host}:{fleet.base_port + 2}", str(data_directory)]
+    drives = [f"{url}{data_directory}" for url in fleet.list_store_urls(store.region)]
+    if len(drives) == 1:
+        drives = [str(data_directory)]
+    # MINIO_CI_CD permits drives on the root file system.
+    environment |= {"MINIO_STORAGE_CLASS_STANDARD": "EC:0", "MINIO_CI_CD": "on"}
+    command = [str(fleet.directory / "minio"), "server", "--address", f"{bind_host}:{fleet.store_port}", *drives]
     start_server(command, environment, log_directory)
 
 

@@ -62,7 +62,7 @@ def main() -> None:
         elif machine.role in NODE_ROLES:
             deployment.start_node(fleet, machine, bind_host, arguments.data_directory.resolve(), log_directory, arguments.java_options)
         elif machine.role == "store":
-            deployment.start_store(fleet, bind_host, arguments.data_directory.resolve(), log_directory)
+            deployment.start_store(fleet, machine, bind_host, arguments.data_directory.resolve(), log_directory)
 
 
 if __name__ == "__main__":

@@ -51,6 +51,10 @@ class Fleet:
         return list(dict.fromkeys(machine.region for machine in self.machines if machine.role in NODE_ROLES))
 
     @property
+    def store_port(self) -> int:
+        return self.base_port + 2
+
+    @property
     def echo_port(self) -> int:
         return self.base_port + 3
 
@@ -85,5 +89,10 @@ class Fleet:
     def get_transport_address(self, node: Machine) -> str:
         return f"{node.host}:{self.base_port + 1}"
 
-    def get_store_address(self, region: str) -> str:
-        return f"{self.list_machines(region, 'store')[0].host}:{self.base_port + 2}"
+    def list_store_urls(self, region: str) -> list[str]:
+        return [f"http://{store.host}:{self.store_port}" for store in self.list_machines(region, "store")]
+
+    def select_store_url(self, region: str, node: Machine) -> str:
+        """Distributes the nodes over the machines of the store, each of which serves every object."""
+        urls = self.list_store_urls(region)
+        return urls[self.machines.index(node) % len(urls)]

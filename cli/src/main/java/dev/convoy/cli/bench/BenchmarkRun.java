@@ -1,5 +1,6 @@
 package dev.convoy.cli.bench;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.convoy.cli.bench.DeferredWork.Cost;
@@ -23,6 +24,7 @@ import dev.convoy.cli.bench.oracle.SearchAnswer;
 import dev.convoy.cli.bench.workload.SearchType;
 import dev.convoy.cli.bench.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
@@ -38,6 +40,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** One run on one deployment. docs/benchmark.md describes the phases and the reported figures. */
 final class BenchmarkRun {
   static final long PROGRESS_INTERVAL_NANOS = SECONDS.toNanos(5);
+  private static final long START_FILE_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final String KILLED_NODE = "east-1";
   private static final int IDLE_SECONDS = 6;
 
@@ -305,11 +308,21 @@ final class BenchmarkRun {
         Math.clamp((long) bulksPerSecond, 16, 1024));
   }
 
-  private Usage runMixedLoad(int warmupSeconds, boolean rollsOver) throws IOException {
+  private void waitForStart() {
+    if (options.startFile != null) {
+      System.err.println("Waiting for " + options.startFile);
+      while (!Files.exists(options.startFile)) {
+        RequestScheduler.sleepUntil(System.nanoTime() + START_FILE_POLL_INTERVAL_NANOS);
+      }
+    }
     if (options.startTime != null) {
       RequestScheduler.sleepUntil(
           System.nanoTime() + Duration.between(Instant.now(), options.startTime).toNanos());
     }
+  }
+
+  private Usage runMixedLoad(int warmupSeconds, boolean rollsOver) throws IOException {
+    waitForStart();
     if (options.recordingDirectory != null) {
       resources.scheduleRecordings(
           options.recordingDirectory, warmupSeconds, options.measuredSeconds);

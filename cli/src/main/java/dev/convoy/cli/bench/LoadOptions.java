@@ -118,6 +118,11 @@ final class LoadOptions {
       description = "ISO 8601 start of the warm-up, to align several drivers.")
   @Nullable Instant startTime;
 
+  @Option(
+      names = "--start-file",
+      description = "After the preload, wait until this file exists, to align several drivers.")
+  @Nullable Path startFile;
+
   @Option(names = "--jfr", description = "Directory for each node's profile of the measured run.")
   @Nullable Path recordingDirectory;
 
