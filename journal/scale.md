@@ -191,3 +191,10 @@ Two designs were considered and not built. Holding a node pair's requests to mer
 per node. Relaying through a 14 x 14 grid halves them with 5 ms, but sends each event twice. At the 1,500 events/s per node of the target load, neither is needed.
 
 No node exited at start-up in these runs, with ports 9200 and 9300.
+
+## The rebuild and twenty replicas, with placement groups
+
+The questions, which one machine's disk and cores cannot answer:
+
+1. Does a follower that is 540 million operations behind, with expired leases, become fresh within 10 minutes over 2 Gbit/s? That rebuild has never finished at this size.
+2. Do twenty search replicas join a shard of 10 GB at 80% of a 4 Gbit/s store, with p99 within 1.2 times in every 30 s?
