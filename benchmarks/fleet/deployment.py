@@ -15,6 +15,7 @@ BUCKET = "convoy"
 STORE_ACCESS_KEY = "convoy"
 STORE_SECRET_KEY = "convoy-secret"
 STARTUP_TIMEOUT_SECONDS = 180
+MIN_GROUP_SIZE = 3
 
 
 def generate_certificates(fleet: Fleet) -> None:
@@ -80,7 +81,7 @@ def start_server(command: list[str], environment: dict[str, str], log_directory:
 
 
 def connect_regions(fleet: Fleet) -> None:
-    """Waits for all nodes, and makes the other regions follow the first in a failover group."""
+    """Waits for all nodes, and makes the other regions follow the first. Three regions form a failover group."""
     client = Client(fleet)
     controllers = {region: fleet.list_controllers(region) for region in fleet.regions}
     for region in fleet.regions:
@@ -94,7 +95,7 @@ def connect_regions(fleet: Fleet) -> None:
     for region in fleet.regions[1:]:
         pattern = {"remote_cluster": fleet.regions[0], "leader_index_patterns": ["*"]}
         client.send_json(controllers[region][0], "PUT", "/_ccr/auto_follow/all", pattern)
-    for region in fleet.regions:
+    for region in fleet.regions if len(fleet.regions) >= MIN_GROUP_SIZE else []:
         client.send_json(controllers[region][0], "PUT", "/_failover/group", {"clusters": fleet.regions})
 
 

@@ -28,7 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser("record", help="sample this machine").add_argument("seconds", type=float)
     commands.add_parser("connect", help="wait for all nodes and form the failover group")
     bench = commands.add_parser("bench", help="run convoy bench")
-    bench.add_argument("regions", type=lambda names: names.split(","), help="the region that receives the bulks, and then those that are searched")
+    bench.add_argument("regions", type=lambda names: names.split(","), help="the leader, and then the regions that are searched")
     bench.add_argument("options", nargs=argparse.REMAINDER)
     probe = commands.add_parser("probe", help="time write outages in every region")
     probe.add_argument("stream_pattern")

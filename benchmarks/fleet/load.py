@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import itertools
 import json
 import os
 import subprocess
@@ -13,7 +12,6 @@ from pathlib import Path
 from client import Client
 from inventory import Fleet, Machine
 
-HEALTH_CHECK_THREAD_COUNT = 16
 PROBE_INTERVAL_SECONDS = 0.2
 STALL_SECONDS = 1
 
@@ -21,13 +19,10 @@ STALL_SECONDS = 1
 def run_benchmark(fleet: Fleet, regions: list[str], log_directory: Path, java_options: str, options: list[str]) -> int:
     """Runs `convoy bench` against the data nodes of `regions`, and prints its lines with their Unix times."""
     client = Client(fleet)
-    writers = list_writable_nodes(client, regions[0])
-    print(f"{time.time():.1f} {len(writers)} nodes of {regions[0]} pass the load balancer's health check", flush=True)
-    nodes_by_region = [writers, *(fleet.list_machines(region, "data") for region in regions[1:])]
-    urls = ["--url=" + ",".join(map(fleet.get_url, nodes)) for nodes in nodes_by_region]
+    urls = ["--url=" + ",".join(map(fleet.get_url, fleet.list_machines(region, "data"))) for region in regions]
     security = [f"--ca-certificate={fleet.secrets}/ca.crt", f"--header=Authorization={client.authorization}"]
     process = subprocess.Popen(
-        [fleet.convoy, "bench", *urls, *security, *options],
+        [fleet.convoy, "bench", "--balance-writes", *urls, *security, *options],
         env=os.environ | {"CONVOY_JAVA_OPTS": java_options},
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
@@ -37,19 +32,6 @@ def run_benchmark(fleet: Fleet, regions: list[str], log_directory: Path, java_op
     for line in process.stdout or []:
         print(f"{time.time():.1f} {line}", end="", flush=True)
     return process.wait()
-
-
-def list_writable_nodes(client: Client, region: str) -> list[Machine]:
-    def is_writable(node: Machine) -> bool:
-        try:
-            client.send_text(node, "GET", "/_failover/writable", timeout_seconds=3)
-        except OSError:
-            return False
-        return True
-
-    nodes = client.fleet.list_machines(region, "data")
-    with ThreadPoolExecutor(HEALTH_CHECK_THREAD_COUNT) as executor:
-        return list(itertools.compress(nodes, executor.map(is_writable, nodes)))
 
 
 def probe_writes(fleet: Fleet, stream_pattern: str, duration_seconds: float) -> None:

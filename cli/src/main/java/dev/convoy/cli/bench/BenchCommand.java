@@ -152,6 +152,11 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--tls, --kill-node and --cold-restart require --system convoy without --url");
     }
+    if (load.balancesWrites
+        && (areRegionsIndependent || !selectedSystems.equals(List.of("convoy")))) {
+      throw new IllegalArgumentException(
+          "--balance-writes requires --system convoy without --independent");
+    }
     if (load.killsNode && (nodesPerRegion < 3 || regionCount < 2)) {
       throw new IllegalArgumentException(
           "--kill-node requires at least --nodes 3 and --regions 2, got %d and %d"

@@ -9,6 +9,7 @@ import dev.convoy.cli.bench.deployment.Deployment.NetworkCounters;
 import dev.convoy.cli.bench.deployment.Deployment.ProcessClass;
 import dev.convoy.cli.bench.deployment.ResourceProbes;
 import dev.convoy.cli.bench.load.FailureCounter;
+import dev.convoy.cli.bench.load.LoadBalancer;
 import dev.convoy.cli.bench.load.LoadClient;
 import dev.convoy.cli.bench.load.NodeSelector;
 import dev.convoy.cli.bench.load.RequestScheduler;
@@ -50,6 +51,7 @@ final class BenchmarkRun {
   private final ResourceProbes resources;
   private final StreamAdministration streams;
   private final VisibilityProbes probes;
+  private final @Nullable LoadBalancer balancer;
   private final WriteLoad writes;
   private final SearchLoad searches;
   private final @Nullable PausedFollower pausedFollower;
@@ -76,9 +78,17 @@ final class BenchmarkRun {
     streams = new StreamAdministration(writeClient, topology, workload);
     work = new DeferredWork(streams, resources, copiesPerRegion, report);
     probes = new VisibilityProbes(searchClient);
+    balancer =
+        options.balancesWrites ? new LoadBalancer(topology.listUrls(), writeClient::send) : null;
     writes =
         new WriteLoad(
-            writeClient, topology, workload, options.bulkSize, options.getMaxBulkCount(), probes);
+            writeClient,
+            balancer,
+            topology,
+            workload,
+            options.bulkSize,
+            options.getMaxBulkCount(),
+            probes);
     searches = new SearchLoad(searchClient, writes);
     pausedFollower = options.pausesFollower ? new PausedFollower(streams, writes) : null;
   }
@@ -90,8 +100,14 @@ final class BenchmarkRun {
         .put("streams", options.streamCount)
         .put("seed", options.seed)
         .put("offered_events_per_second", options.eventsPerSecond);
-    preloadStreams();
-    long wrongCountCount = options.measuresSteadyState ? runSteadyState() : runSingleLoad();
+    long wrongCountCount;
+    try (balancer) {
+      if (balancer != null) {
+        balancer.startChecks();
+      }
+      preloadStreams();
+      wrongCountCount = options.measuresSteadyState ? runSteadyState() : runSingleLoad();
+    }
     var oracle = new Oracle(workload, writes.getGeneratedEventCount());
     System.err.println("Checking " + searches.getAnswerCount() + " search responses");
     var wrongAnswers = new FailureCounter("wrong answer");
@@ -339,7 +355,8 @@ final class BenchmarkRun {
         startThread(() -> runSearchSchedule(null, warmupStartNanos, rampNanos, endNanos));
     CompletableFuture<Rollover> rollover =
         rollsOver
-            ? startThread(() -> rollOverAt(startNanos + durationNanos / 2))
+            ? startThread(
+                () -> rollOverAt(startNanos + SECONDS.toNanos(options.getRolloverDelaySeconds())))
             : CompletableFuture.completedFuture(new Rollover(0, Double.NaN));
     CompletableFuture<Boolean> isNodeDown =
         startThread(() -> runNodeOutage(startNanos + durationNanos / 4));

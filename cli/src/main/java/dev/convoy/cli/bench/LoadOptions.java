@@ -79,9 +79,19 @@ final class LoadOptions {
   boolean omitsRollover;
 
   @Option(
+      names = "--rollover-after-seconds",
+      description = "Time of the rollover in the measured run. Default: half of --seconds.")
+  @Nullable Integer rolloverDelaySeconds;
+
+  @Option(
       names = "--allow-incomplete",
       description = "Accept responses marked incomplete, for a run with a region failover.")
   boolean allowsIncomplete;
+
+  @Option(
+      names = "--balance-writes",
+      description = "Send bulks to the nodes of any region that pass /_failover/writable.")
+  boolean balancesWrites;
 
   @Option(
       names = "--kill-node",
@@ -146,6 +156,7 @@ final class LoadOptions {
       throw new IllegalArgumentException(
           "--steady-state does not allow --pause-follower, --preload-write-index or --cold-restart");
     }
+    requireRange("--rollover-after-seconds", getRolloverDelaySeconds(), 0, measuredSeconds);
     if (restartDelaySeconds != null) {
       requireRange("--restart-after-seconds", restartDelaySeconds, 0, measuredSeconds * 3 / 4);
       if (!killsNode) {
@@ -157,6 +168,10 @@ final class LoadOptions {
   int getSearchesPerSecond() {
     return Objects.requireNonNullElse(
         searchesPerSecond, Math.ceilDiv(eventsPerSecond, EVENTS_PER_SEARCH));
+  }
+
+  int getRolloverDelaySeconds() {
+    return Objects.requireNonNullElse(rolloverDelaySeconds, measuredSeconds / 2);
   }
 
   int getBulksPerGeneration() {

@@ -1,5 +1,6 @@
 package dev.convoy.cli.bench.load;
 
+import java.net.URI;
 import java.util.List;
 
 /**
@@ -12,6 +13,10 @@ import java.util.List;
  */
 public record Topology(
     List<Region> regions, boolean isFollowing, boolean compressesRemoteBulks, String readQuery) {
+  public List<URI> listUrls() {
+    return regions.stream().flatMap(region -> region.urls().stream()).toList();
+  }
+
   public List<Region> getWriteRegions() {
     return isFollowing ? regions.subList(0, 1) : regions;
   }

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +35,7 @@ public final class WriteLoad {
   private static final String NDJSON = "application/x-ndjson";
 
   private final LoadClient client;
+  private final @Nullable LoadBalancer balancer;
   private final Topology topology;
   private final Workload workload;
   private final int bulkSize;
@@ -46,14 +48,17 @@ public final class WriteLoad {
   private final LatencyRecorder latency = new LatencyRecorder();
   private final FailureCounter failures = new FailureCounter("failed write");
 
+  /** Without a {@code balancer}, bulks go to all nodes of their region in turn. */
   public WriteLoad(
       LoadClient client,
+      @Nullable LoadBalancer balancer,
       Topology topology,
       Workload workload,
       int bulkSize,
       int maxBulkCount,
       VisibilityProbes probes) {
     this.client = client;
+    this.balancer = balancer;
     this.topology = topology;
     this.workload = workload;
     this.bulkSize = bulkSize;
@@ -150,17 +155,19 @@ public final class WriteLoad {
   /** Like a shipper, retries a bulk that got 429 as a whole. The delay counts as its latency. */
   private CompletableFuture<byte[]> sendUntilAdmitted(
       Region region, int bulkNumber, Request request, long intendedNanos) {
-    return client
-        .send(region.selectUrl(bulkNumber), request)
-        .exceptionallyCompose(
-            failure ->
-                failure instanceof HttpStatusException refusal
-                        && refusal.getStatus() == 429
-                        && System.nanoTime() - intendedNanos < TIMEOUT.toNanos()
-                    ? CompletableFuture.runAsync(() -> {}, RETRY_DELAY)
-                        .thenCompose(
-                            _ -> sendUntilAdmitted(region, bulkNumber, request, intendedNanos))
-                    : CompletableFuture.failedFuture(failure));
+    CompletableFuture<byte[]> response =
+        balancer == null
+            ? client.send(region.selectUrl(bulkNumber), request).copy()
+            : balancer.sendWrite(bulkNumber, request);
+    // A dependent future wraps its failure in a CompletionException.
+    return response.exceptionallyCompose(
+        failure ->
+            failure.getCause() instanceof HttpStatusException refusal
+                    && refusal.getStatus() == 429
+                    && System.nanoTime() - intendedNanos < TIMEOUT.toNanos()
+                ? CompletableFuture.runAsync(() -> {}, RETRY_DELAY)
+                    .thenCompose(_ -> sendUntilAdmitted(region, bulkNumber, request, intendedNanos))
+                : CompletableFuture.failedFuture(failure));
   }
 
   private BitSet findFailedItems(byte[] response) {
