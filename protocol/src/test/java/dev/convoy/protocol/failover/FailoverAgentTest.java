@@ -208,6 +208,44 @@ class FailoverAgentTest {
         .isEqualTo(home.getCluster().getIncarnation());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bootedMemberWaitsOneLeaseIfAReachableMemberIsACandidate(boolean isCandidate) {
+    startGroup(3, 0);
+    Region west = regions.get("west");
+    if (isCandidate) {
+      cutLinks.addAll(List.of(List.of("home", "east"), List.of("east", "home")));
+    }
+    runSeconds(20);
+
+    west.restartController(true);
+    runSeconds(14);
+
+    assertThat(Boots.isWaiting(west.getCluster())).isEqualTo(isCandidate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"home", "east"})
+  void bootedLeaderWaitsOneLeaseIfAReachableMemberHasGrantedToARival(String holder) {
+    startGroup(3, 0);
+    Region home = regions.get("home");
+    Region west = regions.get("west");
+    west.fixture
+        .getController()
+        .update(
+            0,
+            transaction ->
+                transaction.updateCluster(
+                    cluster -> cluster.getLeadershipBuilder().getGrantBuilder().setHolder(holder)));
+    west.fixture.getState();
+    west.restartController(false);
+
+    home.restartController(true);
+    runSeconds(14);
+
+    assertThat(Boots.isWaiting(home.getCluster())).isEqualTo(holder.equals("east"));
+  }
+
   @Test
   void simultaneousBootsOfAllRegionsKeepTheLeader() {
     for (int seed = 0; seed < 20; seed++) {
