@@ -16,6 +16,8 @@ from http_client import describe_error, get_time, send_request
 BASE_TIMESTAMP = 1799020800000
 MAX_STALENESS_SECONDS = 2
 MAX_LOAD_SECONDS = 3 * 3600
+# A generated id begins with its index's UUID and its shard number.
+SHARD_PREFIX_LENGTH = 12
 
 
 @dataclasses.dataclass(slots=True)
@@ -93,7 +95,7 @@ class Load:
                 if item["status"] == 201 or item["status"] == 409 and request.error:
                     bulk.acknowledged_at[stream] = get_time()
                     if not bulk.has_ids:
-                        self.positions[item["_index"]][item["_seq_no"]] = number
+                        self.positions[item["_id"][:SHARD_PREFIX_LENGTH]][item["_seq_no"]] = number
                 else:
                     error = describe_error(item["status"], item)
                     if item["status"] == 409:
@@ -132,7 +134,7 @@ class Load:
             self.violations.append(f"{request.kind} ev-{stream}: count {count}, expected {expected} to {len(window)}, {freshness}")
 
     async def check_prefix(self, _: float, region: str) -> None:
-        """Checks that the newest hits of a stream omit no acknowledged event without an id below their highest _seq_no."""
+        """Checks that the newest hits of a stream omit no acknowledged event without an id below the highest _seq_no of its shard."""
         ports = self.cluster.list_healthy_ports(region)
         if not ports:
             return
@@ -143,9 +145,11 @@ class Load:
             return
         hits = response["hits"]["hits"]
         stored = collections.Counter(hit["_source"]["bulk"] for hit in hits)
-        for index in {hit["_index"] for hit in hits}:
-            last = max(hit["sort"][0] for hit in hits if hit["_index"] == index)
+        last_by_shard = {hit["_id"][:SHARD_PREFIX_LENGTH]: hit["sort"][0] for hit in reversed(hits) if hit["_id"] != f"b{hit['_source']['bulk']}"}
+        for shard, last in last_by_shard.items():
             missing = [sequence for sequence in range(max(0, last - 100), last)
-                       if self.positions[index].get(sequence, 0) >= first_number and self.positions[index][sequence] not in stored]
-            if missing or max(stored.values()) > 1:
-                self.violations.append(f"{region} {index}: missing _seq_no {missing} below {last}, most copies {stored.most_common(1)}")
+                       if self.positions[shard].get(sequence, 0) >= first_number and self.positions[shard][sequence] not in stored]
+            if missing:
+                self.violations.append(f"{region} shard {shard}: missing _seq_no {missing} below {last}")
+        if max(stored.values(), default=0) > 1:
+            self.violations.append(f"{region} {hits[0]['_index']}: most copies {stored.most_common(1)}")
