@@ -53,6 +53,9 @@ final class RemovalScan {
         RecordLookup.addId(requests, survivorIndex, removal.id());
       }
     }
+    // Indices freeze during an import, so one that this lookup unfroze could freeze before the
+    // retry.
+    requests.values().forEach(request -> request.setReadsFrozenLog(true));
     RecordLookup.sendRequests(
         host,
         requests,

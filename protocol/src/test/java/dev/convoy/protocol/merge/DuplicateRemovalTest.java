@@ -18,6 +18,7 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
@@ -28,6 +29,7 @@ import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.LogEnd;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
@@ -48,6 +50,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +75,7 @@ class DuplicateRemovalTest implements MergeHost {
   private final List<Command> commands = new ArrayList<>();
   private int followerWaitCount;
   private int pageCount;
+  private int frozenLookupCount;
 
   @BeforeEach
   void createStream() {
@@ -518,6 +522,28 @@ class DuplicateRemovalTest implements MergeHost {
     snapshot.getStreamsBuilder(0).clearIndexUuids().addAllIndexUuids(uuids.reversed());
   }
 
+  @Test
+  void removalScanFindsTheSurvivorInAFrozenGenerationWithoutAWriter() throws IOException {
+    snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber());
+    var removed = new Generation(FIRST, FIRST, MILLIS);
+    var survivor = new Generation(SECOND, SECOND, MILLIS);
+    checkAllGenerations();
+    LogEnd log = LogEnd.newBuilder().setEnd(survivor.lineage.getEnd()).build();
+    FrozenLogs.confirmShard(FrozenLogs.closeIndex(survivor.index), 0, log).setFreezeId(1);
+    var task =
+        new TailTask(
+            removed.shardId, CURRENT.epoch(), 0, "east", removed.shardId, "east", false, 0);
+    var scan =
+        new RemovalScan(this, task, new TailImport(this, task), removed.lineage, survivor.lineage);
+    var isFinished = new AtomicBoolean();
+
+    scan.scanRemainingIds(() -> isFinished.set(true));
+    runSteps();
+
+    assertThat(isFinished).isTrue();
+    assertThat(frozenLookupCount).isEqualTo(IDS.size());
+  }
+
   private void checkAllGenerations() throws IOException {
     for (Generation generation : generations) {
       runRemoval(createRemoval(generation));
@@ -574,6 +600,11 @@ class DuplicateRemovalTest implements MergeHost {
 
   @Override
   public void requestRecords(String address, RecordRequest request, Callback<RecordResponse> next) {
+    if (FrozenLogs.isClosed(getGeneration(request.getKey().getIndexUuid()).index)) {
+      frozenLookupCount++;
+      steps.add(() -> RecordLookup.answerRequest(this, request, next));
+      return;
+    }
     Map<String, DocumentRecord> records = getGeneration(request.getKey().getIndexUuid()).records;
     followerWaitCount += request.getIdsCount() + request.getRemovalsCount() == 0 ? 1 : 0;
     request
@@ -610,12 +641,15 @@ class DuplicateRemovalTest implements MergeHost {
 
   @Override
   public long getFollowerEnd(ShardId shardId) {
-    throw new UnsupportedOperationException();
+    return 0;
   }
 
   @Override
   public <T> void runOnWriter(
       ShardId shardId, long term, Function<MergeWriter, T> step, Callback<T> next) {
+    assertThat(FrozenLogs.isClosed(getGeneration(shardId.indexUuid()).index))
+        .as("a closed index has no writer")
+        .isFalse();
     Map<String, DocumentRecord> records = getGeneration(shardId.indexUuid()).records;
     InvocationHandler handler =
         (_, _, arguments) -> {

@@ -5,6 +5,7 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.Command;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -125,23 +127,16 @@ final class CopyCompaction {
                   RunningTime.getMillis(state.cluster()) + lookup.delay().toMillis() + 1);
         }
       }
-      if (step instanceof CompactionStep.LogReset && copy.getWrites() == null) {
-        copy.requestWriter();
-        step = new CompactionStep.Wait(CompactionStep.Blocker.COPY);
+      if (!(step instanceof CompactionStep.Wait)) {
+        isProgressing = !(step instanceof CompactionStep.Sleep);
+        if (tryRunStep(step, getTerm(state), store, compactionPermits, leaderFile)) {
+          lastProgressNanos = System.nanoTime();
+        } else {
+          step = new CompactionStep.Wait(CompactionStep.Blocker.COPY);
+        }
       }
-      long term =
-          state
-              .shards()
-              .getOrDefault(copy.getShardId(), ShardPlacement.getDefaultInstance())
-              .getTerm();
-      boolean isWait = step instanceof CompactionStep.Wait;
-      isProgressing =
-          isWait
-              ? System.nanoTime() - lastProgressNanos < NORMAL_WAIT.toNanos()
-              : !(step instanceof CompactionStep.Sleep);
-      runStep(step, term, store, compactionPermits, leaderFile);
-      if (!isWait) {
-        lastProgressNanos = System.nanoTime();
+      if (step instanceof CompactionStep.Wait) {
+        isProgressing = System.nanoTime() - lastProgressNanos < NORMAL_WAIT.toNanos();
       }
       obstacle =
           step instanceof CompactionStep.Wait(var blocker)
@@ -171,7 +166,8 @@ final class CopyCompaction {
     return planner.selectStep(state, context.nodeName, view, forcedEnd);
   }
 
-  private void runStep(
+  /** Returns false if the step must be repeated in a later term, as after an unfreeze. */
+  private boolean tryRunStep(
       CompactionStep step,
       long term,
       CommitStore store,
@@ -182,8 +178,12 @@ final class CopyCompaction {
       case CompactionStep.Sleep _, CompactionStep.Wait _ -> {}
       case CompactionStep.RecordGarbage _ ->
           submitCommand(StoreCommand.newBuilder().setRecordGarbage(true));
-      case CompactionStep.LogReset _ -> logReset(term);
-      case CompactionStep.Upload _ -> copy.maintenance.flushAndStore(store, term).join();
+      case CompactionStep.LogReset _ -> {
+        return tryLogReset(term);
+      }
+      case CompactionStep.Upload _ -> {
+        return tryUpload(store, term);
+      }
       case CompactionStep.Compact compact -> compactIndex(compact, compactionPermits, leaderFile);
       case CompactionStep.Collect(String manifestKey) -> {
         store.collectGarbage(copy.getShardId());
@@ -198,6 +198,7 @@ final class CopyCompaction {
       }
       case CompactionStep.Install _ -> installSealedFiles(store);
     }
+    return true;
   }
 
   private HistoryDemand readDemand() {
@@ -213,16 +214,38 @@ final class CopyCompaction {
                     "shard " + copy.getShardId() + " has no copy here"));
   }
 
-  private void logReset(long term) {
+  private boolean tryLogReset(long term) {
     WriterTask task = (writer, index) -> writer.prepareMerge(MergeWriter::putReset, index);
-    switch (waitForCommit(copy.runOnWriter(term, task))) {
-      case ShardWriteResponse.Committed committed ->
-          copy.waitUntilApplied(committed.committedEnd(), COMMIT_TIMEOUT).join();
+    return switch (waitForCommit(copy.runOnWriter(term, task))) {
+      case ShardWriteResponse.Committed committed -> {
+        copy.waitUntilApplied(committed.committedEnd(), COMMIT_TIMEOUT).join();
+        yield true;
+      }
       case ShardWriteResponse.Failed failed -> throw failed.error();
-      case ShardWriteResponse.Retry _ ->
-          throw ConvoyException.shardUnavailable(
-              "shard " + copy.getShardId() + " takes no writes in term " + term);
+      case ShardWriteResponse.Retry _ -> false;
+    };
+  }
+
+  private boolean tryUpload(CommitStore store, long term) {
+    try {
+      copy.maintenance.flushAndStore(store, term).join();
+      return true;
+    } catch (CompletionException failure) {
+      // The controller can refuse the commit before this node has the new term.
+      if (getTerm(context.metadata.getState()) != term
+          || (failure.getCause() instanceof ConvoyException refusal
+              && refusal.hasCode(ErrorCode.VERSION_CONFLICT))) {
+        return false;
+      }
+      throw failure;
     }
+  }
+
+  private long getTerm(ClusterState state) {
+    return state
+        .shards()
+        .getOrDefault(copy.getShardId(), ShardPlacement.getDefaultInstance())
+        .getTerm();
   }
 
   private IndexInfo getIndexInfo() {

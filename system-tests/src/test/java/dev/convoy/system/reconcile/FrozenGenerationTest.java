@@ -58,6 +58,24 @@ class FrozenGenerationTest {
   }
 
   @Test
+  void forceMergeOfFreezingGenerationsReportsNoFailedShard() {
+    home.client()
+        .put(
+            "/_cluster/settings",
+            "{\"persistent\": {\"cluster.generation.freeze_delay\": \"1s\"}}");
+    for (int round = 0; round < 6; round++) {
+      for (int generation = 0; generation < 12; generation++) {
+        home.writeAll("create", round + "-" + generation + "=a");
+        home.rollOver();
+      }
+      for (Documents region : List.of(home, east)) {
+        var shards = region.client().post("/events/_forcemerge", null).required("_shards");
+        assertThat(shards.required("failed").asInt()).as("%s", shards).isZero();
+      }
+    }
+  }
+
+  @Test
   void switchoverAndRestartKeepGenerationsFrozenAndFresh() {
     east.client().post("/_failover/promote", null);
     control.stop("home");
