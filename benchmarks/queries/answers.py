@@ -32,7 +32,9 @@ def list_sort_keys(response: Json) -> list[Json]:
 
 
 def list_sources(response: Json, hit_count: int) -> list[Json]:
-    return sorted((hit["_source"] for hit in response["hits"]["hits"][:hit_count]), key=lambda source: source["@timestamp"])
+    """Includes each hit's named queries and inner hits."""
+    hits = sorted(response["hits"]["hits"][:hit_count], key=lambda hit: hit["_source"]["@timestamp"])
+    return [[hit["_source"], sorted(hit.get("matched_queries", [])), hit.get("inner_hits")] for hit in hits]
 
 
 def compare_responses(actual: Json, expected: Json) -> str | None:
@@ -40,7 +42,7 @@ def compare_responses(actual: Json, expected: Json) -> str | None:
     keys = list_sort_keys(expected)
     untied_count = sum(find_difference(key, keys[-1], "", 1e-4) is not None for key in keys)
     return (find_difference(actual["_shards"]["failed"], 0, "failed shards")
-            or find_difference(actual["hits"]["total"], expected["hits"]["total"], "total")
+            or find_difference(actual["hits"].get("total"), expected["hits"].get("total"), "total")
             or find_difference(list_sort_keys(actual), keys, "keys", 1e-4)
             or find_difference(list_sources(actual, untied_count), list_sources(expected, untied_count), "sources")
             or find_difference(actual.get("aggregations"), expected.get("aggregations"), "aggregations"))

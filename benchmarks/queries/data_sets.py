@@ -18,17 +18,23 @@ LIVE_BULK_COUNT = 250
 LIVE_END_MS = START_MS + LIVE_BULK_COUNT * BULK_SIZE * LOG_STEP_MS
 STREAM_COUNT, GENERATION_COUNT, BULKS_PER_GENERATION = 12, 24, 3
 PARCEL_BULK_COUNT, PARCEL_STEP_MS = 400, 100
+ORDER_BULK_COUNT, ORDER_STEP_MS, PRODUCT_COUNT = 400, 150, 40_000
+SECURITY_BULK_COUNT, SECURITY_STEP_MS, USER_COUNT = 600, 100, 30_000
 CUSTOMER_COUNT, TAG_COUNT = 200_000, 300
 SERVICES = "gateway booking tracking billing routing customs labels rating search audit notify export".split()
 STATUSES = [200] * 80 + [304] * 9 + [404] * 5 + [302] * 3 + [400, 500, 503]
 EVENT_TYPES = ["position"] * 10 + ["scanned"] * 4 + ["loaded", "unloaded", "departed", "arrived", "delayed", "delivered"]
+ORDER_STATES = ["delivered"] * 12 + ["shipped"] * 4 + ["paid", "paid", "returned", "cancelled"]
+ACTIONS = ["allow"] * 11 + ["login"] * 3 + ["logout", "deny", "deny", "exec", "read", "escalate"]
+PORTS = [443] * 10 + [80] * 4 + [53, 53, 22, 3389, 445, 8080]
 VOCABULARY = ["".join(letters) for letters in random.Random(1).sample(list(itertools.product("abcdefghiklmnoprstuw", repeat=4)), 8000)]
 VOCABULARY_WEIGHTS = list(itertools.accumulate((rank + 2) ** -1.1 for rank in range(len(VOCABULARY))))
 CITIES = [(38 + index * 37 % 200 / 10, -8 + index * 91 % 330 / 10) for index in range(60)]
 
 
 class DataSet(NamedTuple):
-    field_types: dict[str, str]
+    # The name of a type, or the whole mapping of the field.
+    field_types: dict[str, Json]
     sort_field: str
     stream_names: list[str]
     generation_count: int
@@ -101,6 +107,71 @@ def generate_parcels(_stream: int, _generation: int, bulk_index: int) -> Iterato
         yield json.dumps(document, separators=(",", ":"))
 
 
+def draw_words(generator: random.Random, count: int) -> str:
+    return " ".join(generator.choices(VOCABULARY, cum_weights=VOCABULARY_WEIGHTS, k=count))
+
+
+def format_product(rank: int) -> str:
+    return f"SKU-{rank * 7919 % 999_983:06}"
+
+
+def format_email(serial: int) -> str:
+    return f"{VOCABULARY[serial % 2003]}.{VOCABULARY[serial // 2003 + 50]}{serial % 97}@{VOCABULARY[serial % 23]}.example"
+
+
+def generate_orders(_stream: int, _generation: int, bulk_index: int) -> Iterator[str]:
+    """Has objects, arrays of products, a second date, two texts, and a coupon and a review in few documents."""
+    generator = random.Random(f"orders {bulk_index}")
+    draw = generator.random
+    for serial in range(bulk_index * BULK_SIZE, (bulk_index + 1) * BULK_SIZE):
+        timestamp, buyer = START_MS + serial * ORDER_STEP_MS + int(ORDER_STEP_MS * draw()), int(300_000 * draw() ** 1.5)
+        products = sorted({int(PRODUCT_COUNT * draw() ** 3) for _ in range(1 + int(4 * draw() ** 2))})
+        latitude, longitude = CITIES[buyer % 60]
+        document = {
+            "@timestamp": timestamp, "order_id": f"{serial * 0x9E3779B97F4A7C15 % 2**56:014x}", "state": ORDER_STATES[int(20 * draw())],
+            "buyer": {"email": format_email(buyer), "country": f"C{int(40 * (buyer % 101 / 101) ** 2):02}", "age": 18 + buyer % 61},
+            "sku": list(map(format_product, products)), "category": sorted({f"category-{rank % 90:02}" for rank in products}),
+            "quantity": [1 + int(5 * draw() ** 4) for _ in products], "total": round(math.exp(1 + 6 * draw()), 2),
+            "discount": round(0.5 * draw() ** 3, 3), "is_gift": draw() < 0.07, "title": draw_words(generator, 2 + int(4 * draw())),
+            "promised": timestamp + int(DAY_MS * (1 + 400 * draw() ** 6)),
+            "destination": {"lat": round(generator.gauss(latitude, 0.3), 4), "lon": round(generator.gauss(longitude, 0.5), 4)}}
+        if draw() < 0.02:
+            document["coupon"] = f"SAVE{int(500 * draw() ** 2)}"
+        if draw() < 0.15:
+            document.update(review=draw_words(generator, 5 + int(50 * draw() ** 2)), stars=1 + int(5 * draw() ** 0.6))
+        yield json.dumps(document, separators=(",", ":"))
+
+
+def format_address(serial: int) -> str:
+    return ".".join(map(str, (2**24 + serial * 2_654_435_761 % (200 * 2**24)).to_bytes(4, "big")))
+
+
+def format_user(serial: int) -> str:
+    return f"{VOCABULARY[serial % 3001]}{VOCABULARY[serial // 3001 + 20]}"
+
+
+def generate_security(_stream: int, _generation: int, bulk_index: int) -> Iterator[str]:
+    """Network, authentication and process events, of which each kind has fields that the others lack."""
+    generator = random.Random(f"security {bulk_index}")
+    draw = generator.random
+    for serial in range(bulk_index * BULK_SIZE, (bulk_index + 1) * BULK_SIZE):
+        action = ACTIONS[int(20 * draw())]
+        document = {
+            "@timestamp": START_MS + serial * SECURITY_STEP_MS + int(SECURITY_STEP_MS * draw()), "action": action,
+            "outcome": "failure" if draw() < 0.06 else "success", "host": f"srv-{int(4000 * draw() ** 2):04}.zone{serial % 3}",
+            "severity": int(10 * draw() ** 4), "risk": round(100 * draw() ** 5, 1), "labels": {"team": f"team-{int(25 * draw())}", "tier": str(serial % 4)},
+            "source": {"ip": format_address(int(400_000 * draw() ** 3)), "port": 1024 + int(64_000 * draw())}}
+        if action in ("allow", "deny"):
+            document.update(bytes=int(math.exp(4 + 14 * draw())), nanos=int(math.exp(10 + 12 * draw())),
+                            target={"ip": format_address(10**6 + int(9000 * draw() ** 2)), "port": PORTS[int(20 * draw())] if draw() < 0.95 else int(65_536 * draw())},
+                            url=f"https://{VOCABULARY[int(700 * draw() ** 3)]}.example/{VOCABULARY[int(300 * draw() ** 2)]}/{int(40 * draw() ** 3)}")
+        else:
+            document.update(user=format_user(int(USER_COUNT * draw() ** 2)), command=draw_words(generator, 3 + int(9 * draw())))
+        if draw() < 0.004:
+            document["rules"] = sorted({f"T{1000 + int(200 * draw() ** 2)}" for _ in range(3)})
+        yield json.dumps(document, separators=(",", ":"))
+
+
 LOG_FIELD_TYPES = {"@timestamp": "date", "service": "keyword", "host": "keyword", "path": "keyword", "session": "keyword",
                    "client_ip": "ip", "status": "integer", "bytes": "long", "duration": "double", "message": "text"}
 DATA_SETS = {
@@ -114,4 +185,13 @@ DATA_SETS = {
     "parcels": DataSet({"@timestamp": "date", "customer": "keyword", "city": "keyword", "batch": "integer", "location": "geo_point",
                         "tags": "keyword", "item_prices": "long", "weight_kg": "double", "rating": "integer", "courier": "keyword"},
                        "customer", ["parcels"], 1, PARCEL_BULK_COUNT, generate_parcels, {"term": {"batch": 7}}),
+    "orders": DataSet({"@timestamp": "date", "order_id": "keyword", "state": "keyword", "buyer.email": "keyword", "buyer.country": "keyword",
+                       "buyer.age": "byte", "sku": "keyword", "category": "keyword", "quantity": "short", "discount": "float",
+                       "total": {"type": "scaled_float", "scaling_factor": 100}, "is_gift": "boolean", "title": "text", "promised": "date",
+                       "destination": "geo_point", "coupon": "keyword", "review": "text", "stars": "byte"},
+                      "buyer.email", ["orders"], 1, ORDER_BULK_COUNT, generate_orders),
+    "security": DataSet({"@timestamp": "date", "action": "keyword", "outcome": "keyword", "host": "keyword", "severity": "byte", "risk": "float",
+                         "labels.team": "keyword", "labels.tier": "keyword", "source.ip": "ip", "source.port": "integer", "bytes": "long",
+                         "nanos": "long", "target.ip": "ip", "target.port": "integer", "url": "keyword", "user": "keyword", "command": "text",
+                         "rules": "keyword"}, "host", ["security"], 1, SECURITY_BULK_COUNT, generate_security),
 }

@@ -22,7 +22,7 @@ def create_template(port: int, is_convoy: bool, name: str, state: str) -> None:
         settings["index.compaction.seal_delay"] = "30d"
     if state == "sorted":
         settings["index.sort.field"] = DATA_SETS[name].sort_field
-    properties = {field: {"type": field_type} for field, field_type in DATA_SETS[name].field_types.items()}
+    properties = {field: {"type": mapping} if isinstance(mapping, str) else mapping for field, mapping in DATA_SETS[name].field_types.items()}
     call_api(port, "PUT", f"/_index_template/{state}-{name}", {
         "index_patterns": [f"{state}-{name}*"], "data_stream": {}, "template": {"settings": settings, "mappings": {"properties": properties}}})
 
