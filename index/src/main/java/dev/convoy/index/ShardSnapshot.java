@@ -15,6 +15,12 @@ public interface ShardSnapshot extends RecordSnapshot {
 
   long getEnd();
 
+  /** Returns the end of the compacted prefix, below which deleted documents are erased. */
+  long getHistoryStart();
+
+  /** Returns whether the shard has been compacted further, or closed, since this snapshot. */
+  boolean mayHoldErasedDocuments();
+
   /** Returns the segments and the memory tail. Replaced and deleted documents are not live. */
   IndexReader getReader();
 

@@ -69,7 +69,8 @@ final class Compactor {
     this.spec = spec;
     this.resources = resources;
     this.checkOpen = checkOpen;
-    this.records = capture.createView(shardId, shardId, TailIndexer.Scope.ALL_FIELDS).records;
+    this.records =
+        capture.createView(shardId, shardId, () -> 0, TailIndexer.Scope.ALL_FIELDS).records;
     this.lastSegment = capture.segments().getLast();
   }
 

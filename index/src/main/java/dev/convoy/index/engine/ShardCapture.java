@@ -13,6 +13,7 @@ import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,8 @@ record ShardCapture(
   record TailView(Tail tail, History history, RecordDecoder decoder) {}
 
   /** Brings the tails' columns up to date. See {@link ViewCache} for the locking. */
-  ShardView createView(ShardId shardId, ShardId sourceId, TailIndexer.Scope scope) {
+  ShardView createView(
+      ShardId shardId, ShardId sourceId, LongSupplier erasedEnd, TailIndexer.Scope scope) {
     var leaves = new ArrayList<ShardView.Leaf>(segments.size() + tails.size());
     for (Segment segment : segments) {
       leaves.add(new ShardView.Leaf(segment.getHistory(), segment, segment.getPurgedCount()));
@@ -48,6 +50,7 @@ record ShardCapture(
     return new ShardView(
         shardId,
         sourceId,
+        erasedEnd,
         leaves,
         this,
         leaves.isEmpty() ? prefix.getEnd() : leaves.getLast().history().end());

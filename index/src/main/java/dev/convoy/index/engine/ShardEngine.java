@@ -116,8 +116,9 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     this.stateLock = new ReportingLock(resources);
     this.dictionaries = new DictionaryAccount(resources.dictionaries);
     this.omittedColumns = new OmittedColumns(resources.omittedColumnCost);
-    this.searchViews = new ViewCache(shardId, sourceId, TailIndexer.Scope.ALL_FIELDS);
-    this.lookupViews = new ViewCache(shardId, sourceId, TailIndexer.Scope.IDS);
+    this.searchViews =
+        new ViewCache(shardId, sourceId, this::getErasedEnd, TailIndexer.Scope.ALL_FIELDS);
+    this.lookupViews = new ViewCache(shardId, sourceId, this::getErasedEnd, TailIndexer.Scope.IDS);
     this.appliedEnd = directory.getEnd();
     this.rewriter = new SegmentRewriter(this, sourceId, directory, resources);
   }
@@ -697,5 +698,10 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     } finally {
       updateLock.unlock();
     }
+  }
+
+  /** Rises before the erasure listener is called. */
+  private long getErasedEnd() {
+    return isClosed ? Long.MAX_VALUE : getHistoryStart();
   }
 }

@@ -29,6 +29,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ final class ShardView {
   final RecordReader records;
   private final ShardId shardId;
   private final ShardId sourceId;
+  private final LongSupplier erasedEnd;
   private final List<Leaf> leaves;
   private final ShardCapture capture;
   private final SeqNoSet deletions;
@@ -71,8 +73,19 @@ final class ShardView {
     }
   }
 
-  /** {@code leaves} follow the compacted prefix, in sequence number order. */
-  ShardView(ShardId shardId, ShardId sourceId, List<Leaf> leaves, ShardCapture capture, long end) {
+  /**
+   * @param leaves follow the compacted prefix, in sequence number order
+   * @param erasedEnd returns the engine's current history start, or the largest long once it is
+   *     closed
+   */
+  ShardView(
+      ShardId shardId,
+      ShardId sourceId,
+      LongSupplier erasedEnd,
+      List<Leaf> leaves,
+      ShardCapture capture,
+      long end) {
+    this.erasedEnd = erasedEnd;
     this.shardId = shardId;
     this.sourceId = sourceId;
     this.leaves = leaves;
@@ -127,7 +140,7 @@ final class ShardView {
       newLeaves.set(tailIndex, new Leaf(segment.getHistory(), segment, 0, Set.copyOf(laterFields)));
       ShardCapture newCapture = capture.replaceOldestTail(segment);
       newCapture.retainFiles();
-      return new ShardView(shardId, sourceId, newLeaves, newCapture, end);
+      return new ShardView(shardId, sourceId, erasedEnd, newLeaves, newCapture, end);
     } finally {
       segment.release();
     }
@@ -200,6 +213,16 @@ final class ShardView {
     @Override
     public long getEnd() {
       return end;
+    }
+
+    @Override
+    public long getHistoryStart() {
+      return ShardView.this.getHistoryStart();
+    }
+
+    @Override
+    public boolean mayHoldErasedDocuments() {
+      return getHistoryStart() < erasedEnd.getAsLong();
     }
 
     @Override

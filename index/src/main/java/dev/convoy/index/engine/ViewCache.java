@@ -4,6 +4,7 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.model.ShardId;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ViewCache {
   private final ShardId shardId;
   private final ShardId sourceId;
+  private final LongSupplier erasedEnd;
   private final TailIndexer.Scope scope;
   private final Object replacementLock = new Object();
   private volatile @Nullable ShardView view;
@@ -30,7 +32,8 @@ final class ViewCache {
   /** Holds one reference to each segment of {@code state}. */
   record Capture(ShardCapture state, long appliedCost, long version) {}
 
-  ViewCache(ShardId shardId, ShardId sourceId, TailIndexer.Scope scope) {
+  ViewCache(ShardId shardId, ShardId sourceId, LongSupplier erasedEnd, TailIndexer.Scope scope) {
+    this.erasedEnd = erasedEnd;
     this.shardId = shardId;
     this.sourceId = sourceId;
     this.scope = scope;
@@ -75,7 +78,7 @@ final class ViewCache {
   ShardSnapshot createSnapshot(Capture capture) {
     ShardView created;
     try {
-      created = capture.state.createView(shardId, sourceId, scope);
+      created = capture.state.createView(shardId, sourceId, erasedEnd, scope);
     } catch (RuntimeException failure) {
       capture.state.releaseFiles();
       throw failure;

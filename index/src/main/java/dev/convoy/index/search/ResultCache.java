@@ -1,9 +1,9 @@
 package dev.convoy.index.search;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ByteWriter;
-import dev.convoy.model.ShardId;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -90,16 +90,16 @@ final class ResultCache {
     return new ResultCache(plan, cache, planKey, keyBytes);
   }
 
-  @Nullable ShardResult findResult(ShardId shardId, ShardLayout layout) {
+  @Nullable ShardResult findResult(ShardSnapshot snapshot, ShardLayout layout) {
     Key key = createKey(layout);
-    return key == null ? null : cache.findValue(shardId, key, ShardResult.class);
+    return key == null ? null : cache.findValue(snapshot, key, ShardResult.class);
   }
 
-  void putResult(ShardId shardId, ShardLayout layout, ShardResult result) {
+  void putResult(ShardSnapshot snapshot, ShardLayout layout, ShardResult result) {
     Key key = createKey(layout);
     if (key != null) {
       cache.putValue(
-          shardId,
+          snapshot,
           key,
           result,
           keyBytes + (result.aggregations() == null ? 0 : result.aggregations().length));

@@ -78,7 +78,7 @@ public final class SearchExecution {
       this.layout = layout;
       this.plan = plan;
       this.cache = cache;
-      this.result = cache == null ? null : cache.findResult(snapshot.getShardId(), layout);
+      this.result = cache == null ? null : cache.findResult(snapshot, layout);
     }
   }
 
@@ -353,7 +353,7 @@ public final class SearchExecution {
     if (goal != ShardSearch.Goal.HITS && !request.aggregations().isEmpty() && !isPostFilter(task)) {
       reserveResult(result, totalCount);
       if (task.cache != null) {
-        task.cache.putResult(shardId, task.layout, result);
+        task.cache.putResult(task.snapshot, task.layout, result);
       }
       budget.checkDeadline();
     }

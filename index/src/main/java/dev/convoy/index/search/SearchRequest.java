@@ -89,10 +89,9 @@ public record SearchRequest(
     }
     if (hits.collapseField() != null
         && !searchAfter.isEmpty()
-        && (hits.sort().size() > 1
-            || !hits.sort().getFirst().field().equals(hits.collapseField()))) {
+        && (!hits.sortsByGroup() || hits.sort().getFirst().hasSubstitute())) {
       throw ConvoyException.illegalArgument(
-          "[collapse] supports [search_after] only if its field is the only element of [sort]");
+          "[collapse] supports [search_after] only if its field is the only element of [sort], with [_first] or [_last] as [missing]");
     }
     Aggregations aggregations = Aggregations.parse(body, nowMillis);
     return new SearchRequest(

@@ -281,7 +281,7 @@ final class ShardSearch {
       throws IOException {
     long countBefore = matchCount;
     MatchCountKey.Count cached =
-        budget.getCache().findValue(snapshot.getShardId(), key, MatchCountKey.Count.class);
+        budget.getCache().findValue(snapshot, key, MatchCountKey.Count.class);
     if (cached != null && (cached.isExact() || countBefore + cached.value() > countLimit)) {
       if (needsHits) {
         searchRange(range, timestamps, Goal.HITS);
@@ -290,7 +290,7 @@ final class ShardSearch {
     } else if (searchRange(range, timestamps, needsHits ? Goal.BOTH : Goal.MATCHES)
         >= MatchCountKey.MIN_CANDIDATE_COUNT) {
       var count = new MatchCountKey.Count(matchCount - countBefore, matchCount <= countLimit);
-      budget.getCache().putValue(snapshot.getShardId(), key, count, matchPlan.getKeyBytes());
+      budget.getCache().putValue(snapshot, key, count, matchPlan.getKeyBytes());
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.convoy.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.Json;
@@ -344,5 +345,59 @@ final class GenerationIndependenceTest {
                 .setMappingJson(formatMapping(type))
                 .build()));
     return openShards.getLast();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unsigned_long,desc,0", "unsigned_long,asc,18446744073709551615",
+        "long,asc,9223372036854775807",
+    "long,desc,-9223372036854775808", "integer,asc,2147483647", "long,desc,'[1,7]'"
+  })
+  void collapsedPagesSkipNoGroup(String type, String order, String value) throws IOException {
+    SearchableShard shard = openShard(type);
+    List<String> values = List.of(value, "null", "7");
+    for (int number = 0; number < values.size(); number++) {
+      writeDocument(shard, number, values.get(number));
+    }
+    String search = "'collapse':{'field':'v'},'sort':{'v':'" + order + "'}";
+
+    assertThat(readPages(List.of(List.of(shard)), search, 3)).containsExactly("2", "0", "1");
+    shard.engine().flush();
+    assertThat(readPages(List.of(List.of(shard)), search, 3)).containsExactly("2", "0", "1");
+  }
+
+  @Test
+  void collapsedPagesRefuseASubstituteThatCouldTieWithAGroup() throws IOException {
+    SearchableShard shard = openShard("long");
+
+    assertThatThrownBy(
+            () ->
+                shard.search(
+                    "{'collapse':{'field':'v'},'sort':{'v':{'missing':5}},'search_after':[5]}"))
+        .hasMessageContaining("[missing]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dd/MM/yyyy,04/01/2027,MM/dd/yyyy,01/04/2027",
+    "epoch_second,1799020800,epoch_millis,1799020800000",
+    "epoch_millis,1799020800000,epoch_second,1799020800"
+  })
+  void includeAndExcludeSelectADateInEveryGeneration(
+      String oldFormat, String oldText, String newFormat, String newText) throws IOException {
+    List<SearchableShard> generations =
+        List.of(
+            openShard("date','format':'" + oldFormat), openShard("date','format':'" + newFormat));
+    writeDocument(generations.get(0), 0, "'" + oldText + "'");
+    writeDocument(generations.get(1), 1, "'" + newText + "'");
+
+    for (String text : List.of(oldText, newText)) {
+      String body =
+          "{'aggs':{'a':{'terms':{'field':'v','include':['%s']}},'b':{'terms':{'field':'v','exclude':['%<s']}}}}";
+      assertThat(
+              SearchableShard.searchNodes(List.of(generations), body.formatted(text))
+                  .findValuesAsString("doc_count"))
+          .containsExactly("2");
+    }
   }
 }

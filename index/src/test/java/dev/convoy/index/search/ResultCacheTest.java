@@ -1,6 +1,7 @@
 package dev.convoy.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
@@ -209,6 +211,27 @@ final class ResultCacheTest {
     }
 
     assertThat(cache.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void searchThatRacesWithACompactionLeavesNoEntry() throws IOException {
+    var isFirstCheck = new AtomicBoolean(true);
+    preemptionPoint =
+        () -> {
+          if (isFirstCheck.getAndSet(false)) {
+            for (SearchableShard shard : generations) {
+              assertThatCode(() -> SealedSearchTest.sealShard(shard, null, false))
+                  .doesNotThrowAnyException();
+            }
+          }
+        };
+    String body = "{'size':0,'aggs':{'h':{'top_hits':{}},'c':{'cardinality':{'field':'tag'}}}}";
+
+    String expected = search(body, true);
+    assertThat(isFirstCheck).isFalse();
+    assertThat(cache.getUsedBytes()).isZero();
+    assertThat(search(body, true)).isEqualTo(expected);
+    assertThat(cache.getUsedBytes()).isPositive();
   }
 
   private String assertCacheChangesNothing(String body) throws IOException {

@@ -20,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -153,6 +154,18 @@ final class FieldSource {
     return number.toBigInteger().bitLength() < Long.SIZE
         ? (Object) number.longValue()
         : (Object) rounded;
+  }
+
+  /** Like {@link #parseKey}. A date is read in each format of the target, so all shards agree. */
+  Stream<Object> parseKeys(MappedField field, String text, ShardContext shard) {
+    Object key = parseKey(field, text, shard);
+    return field.type() != FieldType.DATE
+        ? Stream.of(key)
+        : Stream.concat(
+            Stream.of(key),
+            shard.getLookup().listTargetDefinitions(name).stream()
+                .filter(other -> other.type() == FieldType.DATE)
+                .map(other -> parseKey(shard.getLookup().addTargetFormats(other), text, shard)));
   }
 
   long parseDate(MappedField field, String text) {

@@ -112,7 +112,7 @@ final class IncludedTerms {
     return values.isArray()
         ? values
             .valueStream()
-            .map(value -> source.parseKey(field, Options.toText("include", value), shard))
+            .flatMap(value -> source.parseKeys(field, Options.toText("include", value), shard))
             .collect(Collectors.toCollection(() -> new TreeSet<>(Values::compare)))
         : Set.of();
   }

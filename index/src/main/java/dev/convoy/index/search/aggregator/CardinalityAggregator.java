@@ -91,7 +91,7 @@ public final class CardinalityAggregator implements Aggregator {
       Object segment = ColumnValues.getCacheKey(matches.getLeaf().reader());
       CacheKey key = segment == null ? null : new CacheKey(segment, source.field(), source.type());
       long[] hashes =
-          key == null ? null : budget.getCache().findValue(shard.getShardId(), key, long[].class);
+          key == null ? null : budget.getCache().findValue(shard.getSnapshot(), key, long[].class);
       int termCount = column.terms().getStatistics().termCount();
       long byteCount = (long) Long.BYTES * termCount;
       if (hashes != null
@@ -109,7 +109,7 @@ public final class CardinalityAggregator implements Aggregator {
         hashes[id] = hasher.applyAsLong(id);
       }
       if (key != null) {
-        budget.getCache().putValue(shard.getShardId(), key, hashes, byteCount);
+        budget.getCache().putValue(shard.getSnapshot(), key, hashes, byteCount);
       }
       return hashes;
     }

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.aggregator;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.match.DocumentSet;
@@ -8,7 +9,6 @@ import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
-import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,8 +70,8 @@ public final class ShardContext {
     return matchCount;
   }
 
-  ShardId getShardId() {
-    return searcher.getSnapshot().getShardId();
+  ShardSnapshot getSnapshot() {
+    return searcher.getSnapshot();
   }
 
   List<LeafReaderContext> listLeaves() {

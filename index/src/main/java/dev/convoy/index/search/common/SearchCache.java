@@ -2,6 +2,7 @@ package dev.convoy.index.search.common;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.model.ShardId;
 import java.time.Duration;
 import java.util.HashSet;
@@ -18,14 +19,18 @@ import org.jspecify.annotations.Nullable;
 public final class SearchCache {
   private static final int ENTRY_OVERHEAD_BYTES = 320;
 
-  /** Bounds how long an entry outlives {@link #removeShard} if a running search adds it later. */
   private static final Duration MAX_AGE = Duration.ofHours(1);
 
   private final Cache<Key, Entry> entries;
   private final Map<ShardId, Set<Key>> keysByShard = new ConcurrentHashMap<>();
   private final long maxEntryBytes;
 
-  private record Key(ShardId shardId, Object name) {}
+  /** A value can be derived from a cached one, so none is found across a compaction. */
+  private record Key(ShardId shardId, long historyStart, Object name) {
+    Key(ShardSnapshot snapshot, Object name) {
+      this(snapshot.getShardId(), snapshot.getHistoryStart(), name);
+    }
+  }
 
   private record Entry(Object value, int heapBytes) {}
 
@@ -46,22 +51,27 @@ public final class SearchCache {
     return maxEntryBytes;
   }
 
-  public <T> @Nullable T findValue(ShardId shardId, Object name, Class<T> type) {
-    Entry entry = entries.getIfPresent(new Key(shardId, name));
+  public <T> @Nullable T findValue(ShardSnapshot snapshot, Object name, Class<T> type) {
+    Entry entry = entries.getIfPresent(new Key(snapshot, name));
     return entry == null ? null : type.cast(entry.value);
   }
 
   /** {@code heapBytes} covers {@code name} and {@code value}. Neither may reference a segment. */
-  public void putValue(ShardId shardId, Object name, Object value, long heapBytes) {
+  public void putValue(ShardSnapshot snapshot, Object name, Object value, long heapBytes) {
     if (heapBytes <= maxEntryBytes) {
       var entry = new Entry(value, ENTRY_OVERHEAD_BYTES + (int) heapBytes);
       // Like the eviction listener, this runs under the key's lock.
       entries
           .asMap()
           .compute(
-              new Key(shardId, name),
+              new Key(snapshot, name),
               (key, _) -> {
                 registerKey(key);
+                // Either this test sees an erasure, or its removeShard sees the registered key.
+                if (snapshot.mayHoldErasedDocuments()) {
+                  unregisterKey(key);
+                  return null;
+                }
                 return entry;
               });
     }

@@ -59,7 +59,7 @@ public final class HitPlan {
     this.request = request;
     this.cursor = cursor;
     for (SortKey key : request.sort()) {
-      sources.add(new SortSource(key, lookup, new ValueParser(nowMillis)));
+      sources.add(new SortSource(key, lookup, new ValueParser(nowMillis), request.sortsByGroup()));
     }
     afterValues = cursor != null ? cursor.sortValues() : new @Nullable Object[searchAfter.size()];
     for (int i = 0; i < searchAfter.size(); i++) {

@@ -57,15 +57,20 @@ public record HitRequest(
       throw ConvoyException.illegalArgument(
           "[stored_fields] value [_none_] excludes other fields and [_source]");
     }
+    String collapseField =
+        options.has("collapse")
+            ? Options.parse("collapse", options.get("collapse"), "field").getString("field")
+            : null;
+    if (keys.size() == 1 && keys.getFirst().field().equals(collapseField)) {
+      keys.set(0, keys.getFirst().withSmallestValue());
+    }
     return new HitRequest(
         from,
         size,
         keys.isEmpty() ? BY_SCORE : keys,
         keys.size() > 1 || (keys.size() == 1 && !keys.getFirst().isDescendingScore()),
         size > 0 && (needsScores || keys.isEmpty()),
-        options.has("collapse")
-            ? Options.parse("collapse", options.get("collapse"), "field").getString("field")
-            : null,
+        collapseField,
         source,
         showsId,
         options.getBoolean("version", false),
@@ -85,6 +90,11 @@ public record HitRequest(
                             key ->
                                 Json.MAPPER.createObjectNode().set(key.getKey(), key.getValue())))
         .toList();
+  }
+
+  /** Returns whether the only sort key is the {@code collapse} field. */
+  public boolean sortsByGroup() {
+    return sort.size() == 1 && sort.getFirst().field().equals(collapseField);
   }
 
   /** Returns the number of hits that each node must keep. */

@@ -69,6 +69,16 @@ public record SortKey(
     return new SortKey(field, descending, parseMode(options), missing, unmappedType, null, 1);
   }
 
+  /** Returns this key on the value of an array by which {@code collapse} groups. */
+  SortKey withSmallestValue() {
+    return new SortKey(field, descending, Mode.MIN, missing, unmappedType, origin, unitMeters);
+  }
+
+  /** Returns whether {@code missing} names a value. */
+  public boolean hasSubstitute() {
+    return !missing.equals(FIRST) && !missing.equals(LAST);
+  }
+
   boolean isArithmetic() {
     return mode == Mode.SUM || mode == Mode.AVG;
   }

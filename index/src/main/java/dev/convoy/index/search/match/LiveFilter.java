@@ -98,11 +98,10 @@ final class LiveFilter implements DocumentFilter {
       var key =
           new CacheKey(segment, reader.numDeletedDocs(), Math.min(segmentEnd, snapshot.getEnd()));
       SearchCache cache = range.budget().getCache();
-      deletedWords = cache.findValue(snapshot.getShardId(), key, long[].class);
+      deletedWords = cache.findValue(snapshot, key, long[].class);
       if (deletedWords == null && builds) {
         deletedWords = buildDeletedWords(reader.maxDoc());
-        cache.putValue(
-            snapshot.getShardId(), key, deletedWords, (long) Long.BYTES * deletedWords.length);
+        cache.putValue(snapshot, key, deletedWords, (long) Long.BYTES * deletedWords.length);
       }
     }
     return deletedWords;

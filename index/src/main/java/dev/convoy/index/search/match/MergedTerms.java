@@ -1,5 +1,6 @@
 package dev.convoy.index.search.match;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.search.common.ColumnValues;
@@ -8,7 +9,6 @@ import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.search.query.PatternQuery;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ByteWriter;
-import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,10 +68,10 @@ public final class MergedTerms {
       ToLongFunction<LeafReaderContext> maxCosts,
       SearchBudget budget) {
     SearchCache cache = budget.getCache();
-    ShardId shardId = searcher.getSnapshot().getShardId();
+    ShardSnapshot snapshot = searcher.getSnapshot();
     List<LeafReaderContext> leaves = searcher.getIndexReader().leaves();
     var key = new CacheKey(field);
-    MergedTerms cached = cache.findValue(shardId, key, MergedTerms.class);
+    MergedTerms cached = cache.findValue(snapshot, key, MergedTerms.class);
     MergedTerms terms = cached == null ? EMPTY.copyWithCount(0) : cached;
     long unresolvedCount = 0;
     for (LeafReaderContext leaf : leaves) {
@@ -92,7 +92,7 @@ public final class MergedTerms {
       terms = merged == null ? terms.copyWithCount(-OVERSIZE_PENALTY * mergeCost) : merged;
     }
     if (!terms.equals(cached)) {
-      cache.putValue(shardId, key, terms, terms.estimateHeapBytes());
+      cache.putValue(snapshot, key, terms, terms.estimateHeapBytes());
     }
     return terms;
   }
