@@ -4,7 +4,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from builders import (COUNT_ONLY, NEWEST_FIRST, Literals, Search, build_composite, build_distinct, build_exists, build_filter, build_metrics,
-                      build_quantiles, build_range, build_search, build_term, build_terms, build_timeline, nest_aggregation)
+                      build_quantiles, build_search, build_term, build_terms, build_timeline, nest_aggregation)
 from client import Json
 from data_sets import HOUR_MS, USER_COUNT, format_address, format_user
 
