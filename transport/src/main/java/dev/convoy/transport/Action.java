@@ -13,8 +13,11 @@ public enum Action {
 
   REPLICATE(10, Purpose.REPLICATION, false),
   FOLLOW(11, Purpose.FOLLOWING, true),
-  REPLICATE_PACKED(80, Purpose.REPLICATION, false),
-  FOLLOW_PACKED(81, Purpose.FOLLOWING, true),
+  REPLICATE_PACKED(83, Purpose.REPLICATION, false),
+  FOLLOW_PACKED(84, Purpose.FOLLOWING, true),
+  /** Only earlier releases send these two. The answer is {@link #PAUSE_PACKING}. */
+  RETIRED_REPLICATE_PACKED(80, Purpose.REPLICATION, false),
+  RETIRED_FOLLOW_PACKED(81, Purpose.FOLLOWING, true),
   PAUSE_PACKING(82, Purpose.ADMINISTRATION, true),
   SHARD_WRITE(12, Purpose.FORWARDING, false),
   RELAY(58, Purpose.FORWARDING, false),

@@ -15,7 +15,9 @@ public final class BitWriter {
   public void writeBits(long value, int width) {
     int offset = (int) (bitCount >>> 3);
     int usedBits = (int) bitCount & 7;
-    bytes = ArrayUtil.grow(bytes, offset + Long.BYTES);
+    if (offset + Long.BYTES > bytes.length) {
+      bytes = ArrayUtil.grow(bytes, offset + Long.BYTES);
+    }
     long word = (bytes[offset] & ((1 << usedBits) - 1)) | (value << usedBits);
     BitUtil.VH_LE_LONG.set(bytes, offset, word);
     bitCount += width;
@@ -58,6 +60,14 @@ public final class BitWriter {
       }
     }
     BitUtil.VH_LE_LONG.set(target, offset, word);
+  }
+
+  /** Appends the next {@code count} bits of {@code input}. */
+  public void copyBits(BitReader input, int count) {
+    for (int remaining = count; remaining > 0; remaining -= MAX_WIDTH) {
+      int width = Math.min(remaining, MAX_WIDTH);
+      writeBits(input.readBits(width), width);
+    }
   }
 
   /** Writes the Elias gamma code of {@code value + 1}: 1 bit for 0, 3 for 1 and 2, and so on. */

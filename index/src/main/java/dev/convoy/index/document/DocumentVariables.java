@@ -2,129 +2,182 @@ package dev.convoy.index.document;
 
 import dev.convoy.index.document.Dictionary.Column;
 import dev.convoy.index.document.Dictionary.Edge;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Splits the start of an operation's bit stream into steps, each with a few variables of one field.
+ * Splits the start of an operation's bit stream into variables. Each has a prefix, which holds the
+ * selectors and counts before it, and a shape, which determines that prefix within one dictionary.
  *
- * <p>Writing the variables in order gives exactly the first {@link #getBitCount} bits. That holds
- * with any dictionary: an outdated or wrong one only gives fewer or less useful steps. Reusable,
- * and not thread-safe.
+ * <p>Writing the prefixes and values in order gives exactly the first {@link #getBitCount} bits.
+ * That holds with any dictionary: an outdated or wrong one only gives fewer or less useful
+ * variables. Keys are hashes that are equal for all shards with the same mapping. Reusable, and not
+ * thread-safe.
  */
 public final class DocumentVariables {
-  public static final int MAX_STEP_COUNT = 256;
-  public static final int MAX_VARIABLES_PER_STEP = 8;
+  public static final int MAX_COUNT = 1024;
 
-  /** In place of a width: the variable is a gamma code. */
-  public static final int GAMMA = 0xFF;
+  /** The most bits of a prefix and its value together. */
+  public static final int MAX_BITS = BitWriter.MAX_WIDTH;
 
-  private static final int MAX_GAMMA_BITS = 49;
+  /** In a column with more templates, the selector is a variable. That bounds the shapes. */
+  private static final int MAX_SHAPE_TEMPLATES = 16;
+
+  private static final int MAX_GAMMA_WIDTH = 20;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final BitReader bits = new BitReader();
-  private final Object[] fields = new Object[MAX_STEP_COUNT];
-  private final long[] widths = new long[MAX_STEP_COUNT];
-  private final long[] endBitOffsets = new long[MAX_STEP_COUNT + 1];
-  private final long[] values = new long[MAX_STEP_COUNT * MAX_VARIABLES_PER_STEP];
+  private final long[] shapeKeys = new long[MAX_COUNT];
+  private final long[] contextKeys = new long[MAX_COUNT];
+  private final long[] fieldKeys = new long[MAX_COUNT];
+  private final long[] prefixes = new long[MAX_COUNT];
+  private final long[] values = new long[MAX_COUNT];
+  private final byte[] widths = new byte[MAX_COUNT];
+  private final long[] endBitOffsets = new long[MAX_COUNT + 1];
   private long limitBitOffset;
-  private int stepCount;
-  private int valueCount;
-  private Object field = "";
-  private long openWidths;
-  private int openCount;
+  private int count;
   private boolean hasEnded;
 
-  /** Replaces the steps by those of {@code operation}. Other threads may use {@code decoder}. */
+  // The keys of the next variable. Only a value's first variable depends on the edge.
+  private long fieldKey;
+  private long templateKey;
+  private long edgeKey;
+
+  /**
+   * Replaces the variables by those of {@code operation}. Other threads may use {@code decoder}.
+   */
   public void splitOperation(RecordDecoder decoder, Operation operation) {
     operation.openBitStream(bits);
     endBitOffsets[0] = bits.getBitOffset();
     limitBitOffset = (long) operation.endOffset() * Byte.SIZE;
-    stepCount = 0;
-    valueCount = 0;
-    openWidths = 0;
-    openCount = 0;
+    count = 0;
     hasEnded = operation.kind() != Operation.Kind.INDEX;
+    long seqNo = operation.seqNo();
     Column column = decoder.getDictionary().getRoot();
-    while (!hasEnded) {
-      Edge edge = readChoice(column.edges(), operation.seqNo());
+    for (int step = 0; step < MAX_COUNT && !hasEnded; step++) {
+      Edge edge = column.edges().find(readSelector(column.edges(), seqNo));
       if (edge == null || edge.text().length == 0) {
         return;
       }
       column = edge.target();
-      field = column.binding();
-      boolean continues = !column.isRoot() && readValue(column, operation.seqNo());
-      closeStep();
-      hasEnded |= !continues;
+      splitValue(edge, seqNo);
+      hasEnded |= column.isRoot();
     }
   }
 
-  public int getStepCount() {
-    return stepCount;
+  public int getCount() {
+    return count;
   }
 
-  /** Returns an object that is the same for one field of all shards with the same mapping. */
-  public Object getField(int step) {
-    return fields[step];
+  /** Identifies the text before and around the variable. */
+  public long getShapeKey(int index) {
+    return shapeKeys[index];
   }
 
-  /** Returns one non-zero byte for each variable of {@code step}, from the lowest byte on. */
-  public long getWidths(int step) {
-    return widths[step];
+  /** Identifies what the variable says about the shape of the next. */
+  public long getContextKey(int index) {
+    return contextKeys[index];
   }
 
-  /** {@code index} counts the variables of all steps. */
+  /** Identifies the field, and the variable's position in the field's value. */
+  public long getFieldKey(int index) {
+    return fieldKeys[index];
+  }
+
+  /** Returns the bits before the variable, below a leading one. */
+  public long getPrefix(int index) {
+    return prefixes[index];
+  }
+
+  /** A variable of width 0 only carries a prefix. */
+  public int getWidth(int index) {
+    return widths[index];
+  }
+
   public long getValue(int index) {
     return values[index];
   }
 
-  /** Returns the size of the first {@code count} steps. */
-  public int getBitCount(int count) {
-    return (int) (endBitOffsets[count] - endBitOffsets[0]);
+  /** Returns the size of the first {@code variableCount} variables with their prefixes. */
+  public int getBitCount(int variableCount) {
+    return (int) (endBitOffsets[variableCount] - endBitOffsets[0]);
   }
 
-  long readVariable(int width) {
-    if (openCount == MAX_VARIABLES_PER_STEP) {
-      closeStep();
-    }
+  /** Adds the variable at the reader's position. All bits since the last one are its prefix. */
+  long addVariable(int width) {
     long start = bits.getBitOffset();
-    hasEnded |= start >= limitBitOffset || width == 0;
-    if (hasEnded) {
-      return 0;
+    long prefixWidth = start - endBitOffsets[count];
+    if (prefixWidth + width > MAX_BITS && prefixWidth > 0 && width > 0) {
+      addVariable(0);
+      prefixWidth = 0;
     }
-    long value = width == GAMMA ? bits.readGamma() : bits.readBits(width);
-    if (bits.getBitOffset() > limitBitOffset
-        || (width == GAMMA && bits.getBitOffset() - start > MAX_GAMMA_BITS)) {
-      hasEnded = true;
-      return 0;
-    }
-    openWidths |= (long) width << (Byte.SIZE * openCount++);
-    values[valueCount++] = value;
+    hasEnded |=
+        prefixWidth + width > MAX_BITS || start + width > limitBitOffset || count == MAX_COUNT;
+    return hasEnded ? 0 : storeVariable((int) prefixWidth, width);
+  }
+
+  private long storeVariable(int prefixWidth, int width) {
+    long word = bits.readBitsAt(endBitOffsets[count], prefixWidth + width);
+    long value = word >>> prefixWidth;
+    prefixes[count] = word ^ (value ^ 1) << prefixWidth;
+    values[count] = value;
+    widths[count] = (byte) width;
+    fieldKeys[count] = fieldKey++;
+    contextKeys[count] = fieldKey + templateKey;
+    shapeKeys[count] = fieldKey + templateKey + edgeKey;
+    edgeKey = 0;
+    endBitOffsets[++count] = bits.skipBits(width) + width;
     return value;
   }
 
-  /** Returns false if the value's end is unknown. */
-  private boolean readValue(Column column, long seqNo) {
-    byte[] template = readChoice(column.templates(), seqNo);
+  private void splitValue(Edge edge, long seqNo) {
+    Column column = edge.target();
+    long columnKey = computeKey(column.binding());
+    fieldKey = columnKey;
+    edgeKey = Long.rotateLeft(computeKey(edge.text()), 21);
+    templateKey = 0;
+    int firstIndex = count;
+    if (!column.isRoot()) {
+      splitTemplate(column.templates(), seqNo);
+    }
+    if (bits.getBitOffset() > endBitOffsets[count]) {
+      addVariable(0);
+    }
+    if (count > firstIndex) {
+      contextKeys[count - 1] = columnKey;
+    }
+  }
+
+  private void splitTemplate(TemplateChoices templates, long seqNo) {
+    boolean isShape = templates.size() <= MAX_SHAPE_TEMPLATES || !templates.hasSelector(seqNo);
+    byte[] template = templates.find(isShape ? readSelector(templates, seqNo) : addGamma());
     if (template == null) {
-      return false;
+      hasEnded = true;
+      return;
     }
-    Templates.readVariables(template, this);
-    return template.length > 0
-        || readVariable(GAMMA) < WordSequence.MIN_TEXT_BYTES
-        || readVariable(1) == 0;
+    templateKey = isShape ? Long.rotateLeft(computeKey(template), 42) : 0;
+    if (template.length > 0) {
+      Templates.splitVariables(template, bits, this);
+    } else if (addGamma() >= WordSequence.MIN_TEXT_BYTES && addVariable(1) == 1) {
+      // The words' codes are incompressible, and their end is not worth finding.
+      hasEnded = true;
+    }
   }
 
-  private <T> @Nullable T readChoice(Choices<T> choices, long seqNo) {
-    return choices.find(choices.hasSelector(seqNo) ? (int) readVariable(GAMMA) : 0);
+  /** Adds the binary part of a gamma code as a variable, and returns the number. */
+  private int addGamma() {
+    int width =
+        Long.numberOfTrailingZeros(
+            bits.readBitsAt(bits.getBitOffset(), MAX_GAMMA_WIDTH) | 1L << MAX_GAMMA_WIDTH);
+    var _ = bits.skipBits(width + 1);
+    return (int) addVariable(width) + (1 << width) - 1;
   }
 
-  private void closeStep() {
-    if (!hasEnded) {
-      fields[stepCount] = field;
-      widths[stepCount] = openWidths;
-      endBitOffsets[++stepCount] = bits.getBitOffset();
-      openWidths = 0;
-      openCount = 0;
-      hasEnded = stepCount == MAX_STEP_COUNT;
-    }
+  /** With a wrong dictionary, the bits can be any number. */
+  private int readSelector(Choices<?> choices, long seqNo) {
+    return choices.readIndex(bits, seqNo) & Integer.MAX_VALUE;
+  }
+
+  /** Bindings and texts are interned. */
+  private static long computeKey(Object interned) {
+    return System.identityHashCode(interned) * HASH_MULTIPLIER;
   }
 }

@@ -124,23 +124,23 @@ final class Templates {
     }
   }
 
-  /** Makes {@code input} read each bit field of a value. */
-  static void readVariables(byte[] template, DocumentVariables input) {
-    int index = ByteSearch.findStringDelimiter(template, 0, template.length);
-    while (index < template.length) {
+  /** Passes each variable of a value to {@code output}, which reads from {@code input} too. */
+  static void splitVariables(byte[] template, BitReader input, DocumentVariables output) {
+    for (int index = 0; index < template.length; ) {
       byte kind = template[index++];
       if (isVariable(kind)) {
-        byte argument = template[index++];
-        input.readVariable(
-            switch (kind) {
-              case DECIMAL -> Digits.getBitWidth(argument);
-              case LOWER_HEX, UPPER_HEX -> 4 * argument;
-              case VARYING_DECIMAL -> Digits.getBitWidth((int) input.readVariable(COUNT_BITS) + 1);
-              default -> DELTA_GROUP_BITS * ((int) input.readVariable(COUNT_BITS) + 1);
-            });
+        output.addVariable(readWidth(kind, template[index++], input));
       }
-      index = ByteSearch.findStringDelimiter(template, index, template.length);
     }
+  }
+
+  private static int readWidth(byte kind, byte argument, BitReader input) {
+    return switch (kind) {
+      case DECIMAL -> Digits.getBitWidth(argument);
+      case LOWER_HEX, UPPER_HEX -> 4 * argument;
+      case VARYING_DECIMAL -> Digits.getBitWidth(readVaryingDigitCount(input));
+      default -> DELTA_GROUP_BITS * ((int) input.readBits(COUNT_BITS) + 1);
+    };
   }
 
   static boolean isVariable(byte symbol) {

@@ -1,187 +1,176 @@
 package dev.convoy.index.packing;
 
-import dev.convoy.index.document.BitReader;
-import dev.convoy.index.document.BitWriter;
 import dev.convoy.index.document.DocumentVariables;
-import dev.convoy.model.ByteReader;
-import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.ArrayUtil;
 
 /**
  * What a {@link RecordPacker} and its {@link RecordUnpacker}s have learned from the blocks so far.
- * It names no shard and needs no dictionary.
+ * It needs no dictionary.
  *
- * <p>A document is a chain of shapes. A shape is a field with the widths of its variables, and each
- * field predicts the shape that follows it. A document may refer to a stored one, such as an
- * earlier event of the same device, whose values then predict its own.
+ * <p>A document is a walk through contexts, with one symbol per variable. The selectors before a
+ * variable cost nothing, because each stream of batches remembers them by the variable's shape. A
+ * row holds the latest values of the documents with one key, such as the events of a device.
  */
 final class PackingModel {
-  static final int MAX_SHAPE_COUNT = 512;
-
-  // The symbols after a field.
-  static final int END_SYMBOL = 0;
-  static final int NEW_SUCCESSOR_SYMBOL = 1;
-  static final int FIRST_SUCCESSOR_SYMBOL = 2;
+  static final int MAX_SHAPE_COUNT = 2048;
+  static final int MAX_CONTEXT_COUNT = 1024;
+  static final int MAX_STREAM_COUNT = 512;
+  static final int MAX_ROW_BYTES = 1024;
 
   // The numbers of referenceTable.
-  static final int UNSTORED_DOCUMENT = 0;
-  static final int STORED_DOCUMENT = 1;
+  static final int NO_ROW = 0;
+  static final int NEW_ROW = 1;
   static final int FIRST_REFERENCE = 2;
 
-  private static final int MAX_STORED_BYTES = 8 << 20;
-  private static final int MAX_STORED_DOCUMENT_BYTES = 16 << 10;
-  private static final int SHAPE_HEAP_BYTES = 4 << 10;
-  private static final int MAX_COPIED_BITS = 56;
+  /** The prefix without bits, in the form of {@link DocumentVariables#getPrefix}. */
+  private static final long EMPTY_PREFIX = 1;
 
-  final FrequencyTable operationCountTable = new FrequencyTable();
-  final FrequencyTable headerLengthTable = new FrequencyTable();
-  final FrequencyTable referenceTable = new FrequencyTable();
-  final FrequencyTable remainderTable = new FrequencyTable();
-  final VariableModel sectionLength = VariableModel.createRepeatingNumber();
+  private static final int MAX_TOTAL_SYMBOL_COUNT = 128 << 10;
+  private static final int MAX_TOTAL_ROW_BYTES = 8 << 20;
+  private static final int CONTEXT_HEAP_BYTES = 1200;
+  private static final int SYMBOL_HEAP_BYTES = 16;
+
+  final FrequencyTable streamTable = createNumberTable();
+  final FrequencyTable operationCountTable = createNumberTable();
+  final FrequencyTable headerLengthTable = createNumberTable();
+  final FrequencyTable sectionLengthTable = createNumberTable();
+  final FrequencyTable referenceTable = createNumberTable();
+  final FrequencyTable remainderTable = createNumberTable();
 
   /** Predict the first bytes of an operation's sections, such as its flags and its id's length. */
-  final VariableModel[] sectionBytes = {
-    VariableModel.createRepeatingNumber(), VariableModel.createRepeatingNumber()
-  };
+  final FrequencyTable[] sectionByteTables = {new FrequencyTable(256), new FrequencyTable(256)};
 
-  /** Precedes a document's first field. */
-  final Field start = new Field();
+  /** By shape: the latest prefix in the current stream. */
+  long[] prefixes = {};
 
-  final List<Shape> shapes = new ArrayList<>();
+  /** By shape. */
+  long[] previousValues = {};
 
-  private final List<Field> fields = new ArrayList<>();
-  private final BitReader storedBits = new BitReader();
+  /** Documents without a row write to the first. A spare word follows the last. */
+  byte[] rows;
 
-  /** For each document: the length of its shape ids, those ids, and its bits. */
-  private final ByteWriter storedDocuments = new ByteWriter(1024);
+  /** The offset of the current document's row. */
+  int rowStart;
 
-  private int[] storedOffsets = new int[64];
-  private int storedCount;
-  private long documentNumber;
+  /** Contexts with an odd id belong to documents that refer to a row. */
+  private final List<Context> contexts = new ArrayList<>(List.of(new Context(0), new Context(1)));
 
-  /** A field of the documents of any shard. */
-  static final class Field {
-    final FrequencyTable successorTable = new FrequencyTable();
-    Shape[] successors = {};
+  private final List<long[]> prefixesByStream = new ArrayList<>(List.<long[]>of(prefixes));
+  private final int rowBytes;
+  private int streamId;
+  private int rowCount = 1;
+  private int symbolCount;
 
-    private final long[] referenceValues = new long[DocumentVariables.MAX_VARIABLES_PER_STEP];
-
-    /** The document for which {@link #referenceValues} holds. */
-    private long referringDocument;
-
-    void addSuccessor(Shape shape) {
-      successors = ArrayUtil.growExact(successors, successors.length + 1);
-      successors[successors.length - 1] = shape;
+  PackingModel(int rowBytes) {
+    if (rowBytes < 1 || rowBytes > MAX_ROW_BYTES) {
+      throw new CorruptDataException("packed records have rows of " + rowBytes + " bytes");
     }
+    this.rowBytes = rowBytes;
+    rows = new byte[64 * rowBytes + Long.BYTES];
   }
 
-  /** {@code widths} is as in {@link DocumentVariables#getWidths}. */
-  static final class Shape {
-    final int id;
-    final Field field;
-    final long widths;
-    final VariableModel[] variables;
-
-    /** The packer's {@link DocumentVariables#getField}. */
-    Object fieldKey = "";
-
-    private Shape(int id, Field field, long widths) {
-      this.id = id;
-      this.field = field;
-      this.widths = widths;
-      int count = Long.BYTES - Long.numberOfLeadingZeros(widths) / Byte.SIZE;
-      variables = new VariableModel[count];
-      Arrays.setAll(
-          variables,
-          index ->
-              new VariableModel((int) (widths >>> (Byte.SIZE * index)) & 0xFF, index == count - 1));
-    }
-
-    /** Field keys are interned. */
-    @SuppressWarnings("ReferenceEquality")
-    boolean matches(Object otherFieldKey, long otherWidths) {
-      return widths == otherWidths && fieldKey == otherFieldKey;
-    }
+  int getStreamId() {
+    return streamId;
   }
 
-  static void copyBits(BitReader input, BitWriter output, int bitCount) {
-    for (int remaining = bitCount; remaining > 0; remaining -= MAX_COPIED_BITS) {
-      int width = Math.min(remaining, MAX_COPIED_BITS);
-      output.writeBits(input.readBits(width), width);
+  /** A stream takes the prefixes that it lacks from the previous one. */
+  void selectStream(int id) {
+    if (id == prefixesByStream.size() && id < MAX_STREAM_COUNT) {
+      prefixesByStream.add(new long[0]);
     }
+    long[] selected = prefixesByStream.get(id);
+    if (selected.length < prefixes.length) {
+      long[] extended = prefixes.clone();
+      System.arraycopy(selected, 0, extended, 0, selected.length);
+      selected = extended;
+      prefixesByStream.set(id, extended);
+    }
+    streamId = id;
+    prefixes = selected;
   }
 
-  /** Fields are numbered in the order of their first shapes. */
-  Shape addShape(int fieldId, long widths) {
-    if (shapes.size() == MAX_SHAPE_COUNT) {
-      throw new CorruptDataException("packed records have over " + MAX_SHAPE_COUNT + " shapes");
+  /** {@code reference} is a number of {@link #referenceTable}. Returns the first context. */
+  Context startDocument(int reference) {
+    if (reference >= FIRST_REFERENCE) {
+      rowStart = Math.multiplyExact(reference - FIRST_REFERENCE + 1, rowBytes);
+      return contexts.get(1);
     }
-    if (fieldId == fields.size()) {
-      fields.add(new Field());
-    }
-    shapes.add(new Shape(shapes.size(), fields.get(fieldId), widths));
-    return shapes.getLast();
+    rowStart = reference == NEW_ROW ? addRow() : 0;
+    return contexts.getFirst();
   }
 
-  /** {@code reference} is a number of {@link #referenceTable}. */
-  void startDocument(int reference) {
-    documentNumber++;
-    if (reference < FIRST_REFERENCE) {
-      return;
-    }
-    byte[] stored = storedDocuments.array();
-    var shapeIds = new ByteReader(stored);
-    shapeIds.skip(storedOffsets[reference - FIRST_REFERENCE]);
-    int bitsOffset = shapeIds.readVarInt() + shapeIds.position();
-    storedBits.reset(stored, bitsOffset);
-    while (shapeIds.position() < bitsOffset) {
-      Shape shape = shapes.get(shapeIds.readVarInt());
-      shape.field.referringDocument = documentNumber;
-      int index = 0;
-      for (VariableModel variable : shape.variables) {
-        long value = variable.readLogged(storedBits);
-        if (variable.usesReference()) {
-          shape.field.referenceValues[index++] = value;
-        }
-      }
-    }
-  }
-
-  /** {@code index} counts the variables of a shape that use a reference. */
-  long getReferenceValue(Field field, int index) {
-    return field.referringDocument == documentNumber
-        ? field.referenceValues[index]
-        : VariableModel.NO_REFERENCE;
-  }
-
-  long getHeapBytes() {
-    return storedDocuments.array().length
-        + (long) Integer.BYTES * storedOffsets.length
-        + (long) SHAPE_HEAP_BYTES * shapes.size();
+  /** Returns the number of {@link #referenceTable} that will refer to the next new row. */
+  int getNextReference() {
+    return FIRST_REFERENCE + rowCount - 1;
   }
 
   boolean isFull() {
-    return storedDocuments.length() > MAX_STORED_BYTES - MAX_STORED_DOCUMENT_BYTES;
+    return (rowCount + 1) * rowBytes > MAX_TOTAL_ROW_BYTES;
+  }
+
+  /** Returns whether {@code source} can get another transition with a new shape and target. */
+  boolean hasRoom(Context source) {
+    return source.getSymbolCount() + Transition.MAX_CODE_COUNT <= FrequencyTable.MAX_SYMBOL_COUNT
+        && symbolCount < MAX_TOTAL_SYMBOL_COUNT
+        && previousValues.length < MAX_SHAPE_COUNT
+        && contexts.size() < MAX_CONTEXT_COUNT;
   }
 
   /**
-   * Returns the number of {@link #referenceTable} that refers to the document from now on.
+   * Shapes and pairs of contexts are numbered in the order of their first transitions. The first
+   * pair exists from the start.
    *
-   * @param shapeIds a varint for each of its shapes that has variables
+   * @param rowOffset -1 if rows do not hold the variable
    */
-  int storeDocument(ByteWriter shapeIds, byte[] bits, int offset, int bitCount) {
-    if (isFull()) {
-      throw new CorruptDataException("packed records store over " + MAX_STORED_BYTES + " bytes");
+  Transition addTransition(Context source, int shapeId, int width, int rowOffset, int pairId) {
+    if (!hasRoom(source)
+        || width > DocumentVariables.MAX_BITS
+        || shapeId > previousValues.length
+        || rowOffset >= rowBytes) {
+      throw new CorruptDataException(
+          "packed records cannot add shape %d of width %d at row offset %d to context %d"
+              .formatted(shapeId, width, rowOffset, source.id));
     }
-    storedOffsets = ArrayUtil.grow(storedOffsets, storedCount + 1);
-    storedOffsets[storedCount] = storedDocuments.length();
-    storedDocuments.writeVarLong(shapeIds.length());
-    storedDocuments.writeBytes(shapeIds.array(), 0, shapeIds.length());
-    storedDocuments.writeBytes(bits, offset, Math.ceilDiv(bitCount, Byte.SIZE));
-    return FIRST_REFERENCE + storedCount++;
+    if (shapeId == previousValues.length) {
+      previousValues = Arrays.copyOf(previousValues, shapeId + 1);
+      prefixes = Arrays.copyOf(prefixes, shapeId + 1);
+      prefixes[shapeId] = EMPTY_PREFIX;
+      prefixesByStream.set(streamId, prefixes);
+    }
+    while (pairId == contexts.size() / 2) {
+      contexts.add(new Context(contexts.size()));
+    }
+    int parity = source.id % 2;
+    Context target = contexts.get(2 * pairId + parity);
+    var transition =
+        new Transition(shapeId, width, rowOffset, parity == 1, target, source.getSymbolCount());
+    source.addTransition(transition);
+    symbolCount += transition.getCodeCount();
+    return transition;
+  }
+
+  long getHeapBytes() {
+    return rows.length
+        + (long) Long.BYTES * prefixes.length * prefixesByStream.size()
+        + (long) CONTEXT_HEAP_BYTES * contexts.size()
+        + (long) SYMBOL_HEAP_BYTES * symbolCount;
+  }
+
+  private static FrequencyTable createNumberTable() {
+    return new FrequencyTable(SymbolWriter.NUMBER_SYMBOL_COUNT);
+  }
+
+  private int addRow() {
+    if (isFull()) {
+      throw new CorruptDataException("packed records store over " + MAX_TOTAL_ROW_BYTES + " bytes");
+    }
+    int start = rowCount++ * rowBytes;
+    if (start + rowBytes + Long.BYTES > rows.length) {
+      rows = Arrays.copyOf(rows, Math.min(2 * rows.length, MAX_TOTAL_ROW_BYTES + Long.BYTES));
+    }
+    return start;
   }
 }

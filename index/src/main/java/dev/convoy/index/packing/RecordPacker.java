@@ -4,14 +4,11 @@ import dev.convoy.index.document.BitReader;
 import dev.convoy.index.document.DocumentVariables;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
-import dev.convoy.index.packing.PackingModel.Field;
-import dev.convoy.index.packing.PackingModel.Shape;
-import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordCursor;
-import java.util.IdentityHashMap;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.BitUtil;
 
 /**
  * Packs batches of records, of any shards, into a sequence of blocks. One {@link RecordUnpacker}
@@ -27,13 +24,17 @@ public final class RecordPacker {
   /** The next packer tries another key if fewer than one in this many documents had a reference. */
   private static final int MAX_DOCUMENTS_PER_REFERENCE = 20;
 
-  private final PackingModel model = new PackingModel();
   private final SymbolWriter output = new SymbolWriter();
   private final DocumentVariables document = new DocumentVariables();
   private final BitReader remainder = new BitReader();
-  private final ByteWriter shapeIds = new ByteWriter(64);
-  private final IdentityHashMap<Object, Integer> fieldIds = new IdentityHashMap<>();
   private final LongIntHashMap referencesByKey = new LongIntHashMap();
+
+  /** By the identity hash of a decoder, which this packer must not keep in memory. */
+  private final IntIntHashMap streamIds = new IntIntHashMap();
+
+  private final RowLayout layout;
+  private final PackingModel model;
+  private final VariablePacker variables;
 
   /** Which of a document's variables of at least {@link #MIN_KEY_WIDTH} bits is its key. */
   private final int keyIndex;
@@ -41,11 +42,15 @@ public final class RecordPacker {
   private long referenceCount;
 
   public RecordPacker() {
-    this(0);
+    this(0, new RowLayout());
   }
 
-  private RecordPacker(int keyIndex) {
+  private RecordPacker(int keyIndex, RowLayout layout) {
     this.keyIndex = keyIndex;
+    this.layout = layout;
+    model = new PackingModel(layout.getRowBytes());
+    variables = new VariablePacker(model, layout, output);
+    output.bytes.writeVarLong(layout.getRowBytes());
   }
 
   /** Returns a packer for a new sequence of similar records. */
@@ -53,8 +58,9 @@ public final class RecordPacker {
     if (referencesByKey.isEmpty()) {
       return new RecordPacker();
     }
-    boolean isKeyUseful = referenceCount * MAX_DOCUMENTS_PER_REFERENCE >= referencesByKey.size();
-    return new RecordPacker(isKeyUseful ? keyIndex : keyIndex + 1);
+    return referenceCount * MAX_DOCUMENTS_PER_REFERENCE >= referencesByKey.size()
+        ? new RecordPacker(keyIndex, layout.createSuccessor())
+        : new RecordPacker(keyIndex + 1, new RowLayout());
   }
 
   /** Returns whether later documents can no longer be referred to. */
@@ -68,6 +74,7 @@ public final class RecordPacker {
    * @param decoder preferably one that has scanned them. It affects only the block's size.
    */
   public void addBatch(RecordCursor batch, RecordDecoder decoder) {
+    selectStream(System.identityHashCode(decoder));
     byte[] bytes = batch.array();
     while (batch.next()) {
       int headerOffset = skipVarint(bytes, skipVarint(bytes, batch.recordOffset()));
@@ -100,128 +107,77 @@ public final class RecordPacker {
     return last + 1;
   }
 
+  private void selectStream(int decoderHash) {
+    int id = streamIds.getOrDefault(decoderHash, streamIds.size());
+    if (id == PackingModel.MAX_STREAM_COUNT) {
+      id = decoderHash % PackingModel.MAX_STREAM_COUNT;
+    } else {
+      streamIds.put(decoderHash, id);
+    }
+    output.writeNumber(model.streamTable, BitUtil.zigZagEncode(id - model.getStreamId()));
+    model.selectStream(id);
+  }
+
   private void addOperation(byte[] bytes, Operation operation, RecordDecoder decoder) {
     int bitsOffset = operation.bitStreamOffset();
     addSections(bytes, skipVarint(bytes, operation.offset()), bitsOffset);
     document.splitOperation(decoder, operation);
-    long key = findKey();
-    int reference =
-        referencesByKey.getOrDefault(
-            key,
-            key < 0 || isFull() ? PackingModel.UNSTORED_DOCUMENT : PackingModel.STORED_DOCUMENT);
+    int reference = selectReference(findKey());
     output.writeNumber(model.referenceTable, reference);
-    model.startDocument(reference);
-    int bitCount = document.getBitCount(addSteps());
-    addRemainder(bytes, (long) bitsOffset * Byte.SIZE + bitCount, operation.endOffset());
-    if (reference == PackingModel.STORED_DOCUMENT) {
-      referencesByKey.put(key, model.storeDocument(shapeIds, bytes, bitsOffset, bitCount));
-    } else if (reference != PackingModel.UNSTORED_DOCUMENT) {
-      referenceCount++;
+    int variableCount = variables.writeVariables(document, model.startDocument(reference));
+    long bitOffset = (long) bitsOffset * Byte.SIZE + document.getBitCount(variableCount);
+    addRemainder(bytes, bitOffset, operation.endOffset());
+  }
+
+  private int selectReference(long key) {
+    if (key < 0) {
+      return PackingModel.NO_ROW;
     }
+    int slot = referencesByKey.indexOf(key);
+    if (referencesByKey.indexExists(slot)) {
+      referenceCount++;
+      return referencesByKey.indexGet(slot);
+    }
+    if (isFull()) {
+      return PackingModel.NO_ROW;
+    }
+    referencesByKey.indexInsert(slot, key, model.getNextReference());
+    return PackingModel.NEW_ROW;
   }
 
   private void addSections(byte[] bytes, int start, int end) {
-    model.sectionLength.writePacked(output, end - start, VariableModel.NO_REFERENCE);
-    int predictedCount = Math.min(end - start, model.sectionBytes.length);
-    for (int index = 0; index < predictedCount; index++) {
-      model.sectionBytes[index].writePacked(
-          output, bytes[start + index] & 0xFF, VariableModel.NO_REFERENCE);
+    output.writeNumber(model.sectionLengthTable, end - start);
+    if (end > start) {
+      int predictedCount = Math.min(end - start, model.sectionByteTables.length);
+      for (int index = 0; index < predictedCount; index++) {
+        output.writeSymbol(model.sectionByteTables[index], bytes[start + index] & 0xFF);
+      }
+      output.bytes.writeBytes(bytes, start + predictedCount, end - start - predictedCount);
     }
-    output.bytes.writeBytes(bytes, start + predictedCount, end - start - predictedCount);
   }
 
-  /** Adds the bits that follow the steps, unless they only pad the last byte. */
+  /** Adds the bits that follow the variables, unless they only pad the last byte. */
   private void addRemainder(byte[] bytes, long bitOffset, int endOffset) {
     int bitCount = (int) ((long) endOffset * Byte.SIZE - bitOffset);
-    boolean isPadding =
-        bitCount < Byte.SIZE && (bytes[endOffset - 1] & 0xFF) >>> (Byte.SIZE - bitCount) == 0;
-    output.writeNumber(model.remainderTable, isPadding ? 0 : bitCount);
-    if (!isPadding) {
-      remainder.reset(bytes, (int) (bitOffset / Byte.SIZE));
-      remainder.readBits((int) (bitOffset % Byte.SIZE));
-      PackingModel.copyBits(remainder, output.bits, bitCount);
+    if (bitCount < Byte.SIZE && (bytes[endOffset - 1] & 0xFF) >>> (Byte.SIZE - bitCount) == 0) {
+      output.writeSymbol(variables.lastContext, Context.END_SYMBOL);
+      return;
     }
+    output.writeSymbol(variables.lastContext, Context.REMAINDER_SYMBOL);
+    output.writeNumber(model.remainderTable, bitCount);
+    remainder.reset(bytes, (int) (bitOffset / Byte.SIZE));
+    var _ = remainder.skipBits(bitOffset % Byte.SIZE);
+    output.bits.copyBits(remainder, bitCount);
   }
 
   /** Returns the document's key, or -1. */
   private long findKey() {
-    int valueIndex = 0;
     int candidateCount = 0;
-    for (int step = 0; step < document.getStepCount(); step++) {
-      for (long widths = document.getWidths(step); widths != 0; widths >>>= Byte.SIZE) {
-        int width = (int) widths & 0xFF;
-        if (width >= MIN_KEY_WIDTH
-            && width != DocumentVariables.GAMMA
-            && candidateCount++ == keyIndex) {
-          return document.getValue(valueIndex);
-        }
-        valueIndex++;
+    for (int index = 0; index < document.getCount(); index++) {
+      if (document.getWidth(index) >= MIN_KEY_WIDTH && candidateCount++ == keyIndex) {
+        return document.getValue(index);
       }
     }
     return -1;
-  }
-
-  /** Returns the number of steps that the model had room for. */
-  private int addSteps() {
-    shapeIds.truncate(0);
-    Field field = model.start;
-    int valueIndex = 0;
-    int step = 0;
-    for (; step < document.getStepCount(); step++) {
-      Shape shape = writeShape(field, document.getField(step), document.getWidths(step));
-      if (shape == null) {
-        break;
-      }
-      field = shape.field;
-      if (shape.widths != 0) {
-        shapeIds.writeVarLong(shape.id);
-      }
-      int referenceIndex = 0;
-      for (VariableModel variable : shape.variables) {
-        variable.writePacked(
-            output,
-            document.getValue(valueIndex++),
-            variable.usesReference()
-                ? model.getReferenceValue(field, referenceIndex++)
-                : VariableModel.NO_REFERENCE);
-      }
-    }
-    output.writeSymbol(field.successorTable, PackingModel.END_SYMBOL);
-    return step;
-  }
-
-  /** Returns null, and writes nothing, if the model has no room for the shape. */
-  private @Nullable Shape writeShape(Field predecessor, Object fieldKey, long widths) {
-    int symbol = PackingModel.FIRST_SUCCESSOR_SYMBOL;
-    for (Shape shape : predecessor.successors) {
-      if (shape.matches(fieldKey, widths)) {
-        output.writeSymbol(predecessor.successorTable, symbol);
-        return shape;
-      }
-      symbol++;
-    }
-    return symbol < FrequencyTable.SYMBOL_COUNT
-            && model.shapes.size() < PackingModel.MAX_SHAPE_COUNT
-        ? writeNewSuccessor(predecessor, fieldKey, widths)
-        : null;
-  }
-
-  private Shape writeNewSuccessor(Field predecessor, Object fieldKey, long widths) {
-    output.writeSymbol(predecessor.successorTable, PackingModel.NEW_SUCCESSOR_SYMBOL);
-    int id =
-        model.shapes.stream()
-            .filter(shape -> shape.matches(fieldKey, widths))
-            .mapToInt(shape -> shape.id)
-            .findFirst()
-            .orElse(model.shapes.size());
-    output.bytes.writeVarLong(id);
-    if (id == model.shapes.size()) {
-      int fieldId = fieldIds.computeIfAbsent(fieldKey, _ -> fieldIds.size());
-      output.bytes.writeVarLong(fieldId);
-      output.bytes.writeVarLong(widths);
-      model.addShape(fieldId, widths).fieldKey = fieldKey;
-    }
-    predecessor.addSuccessor(model.shapes.get(id));
-    return model.shapes.get(id);
   }
 }

@@ -15,7 +15,7 @@ final class SymbolReader {
 
   private final byte[] block;
   private int wordOffset;
-  private int state;
+  private long state;
 
   SymbolReader(byte[] block) {
     this.block = block;
@@ -23,32 +23,35 @@ final class SymbolReader {
     headers = CompressedBlock.readFrom(input);
     bytes = CompressedBlock.readFrom(input);
     bits.reset(block, input.skip(input.readVarInt()));
-    state = input.readVarInt();
+    state = input.readVarLong();
     wordOffset = input.position();
   }
 
   int readSymbol(FrequencyTable table) {
-    int slot = state & ((1 << PRECISION_BITS) - 1);
+    int slot = (int) state & ((1 << PRECISION_BITS) - 1);
     int symbol = table.findSymbol(slot);
-    state = table.getFrequency(symbol) * (state >>> PRECISION_BITS) + slot - table.getStart(symbol);
+    int range = table.countSymbol(symbol);
+    state =
+        FrequencyTable.getFrequency(range) * (state >>> PRECISION_BITS)
+            + (slot - FrequencyTable.getStart(range));
     if (state < SymbolWriter.MIN_STATE) {
-      state = state << Short.SIZE | ((short) BitUtil.VH_LE_SHORT.get(block, wordOffset) & 0xFFFF);
-      wordOffset += Short.BYTES;
+      readWord();
     }
-    table.countSymbol(symbol);
     return symbol;
   }
 
   int readNumber(FrequencyTable table) {
-    return completeNumber(readSymbol(table));
-  }
-
-  /** Returns the number that begins with {@code symbol}. */
-  int completeNumber(int symbol) {
+    int symbol = readSymbol(table);
     if (symbol < SymbolWriter.DIRECT_NUMBER_COUNT) {
       return symbol;
     }
     int lowBitCount = (symbol - SymbolWriter.NUMBER_SYMBOL_BASE) / 2 - 1;
     return (2 | (symbol & 1)) << lowBitCount | (int) bits.readBits(lowBitCount);
+  }
+
+  private void readWord() {
+    int word = (int) BitUtil.VH_LE_INT.get(block, wordOffset);
+    state = state << Integer.SIZE | Integer.toUnsignedLong(word);
+    wordOffset += Integer.BYTES;
   }
 }

@@ -76,6 +76,41 @@ class RecordPackerTest {
   }
 
   @Test
+  void successorOmitsUnrepeatedValuesFromItsRows() {
+    var layout = new RowLayout();
+    for (long fieldKey = 0; fieldKey < 30; fieldKey++) {
+      RowLayout.Cell cell = layout.getCell(fieldKey, 32);
+      cell.sampleCount = 1000;
+      cell.matchCount = fieldKey < 2 ? 900 : 0;
+    }
+    assertThat(layout.getCell(29, 32).offset).isEqualTo(-1);
+
+    RowLayout successor = layout.createSuccessor();
+
+    assertThat(successor.getCell(0, 32).offset).isZero();
+    assertThat(successor.getCell(2, 32).offset).isEqualTo(-1);
+    assertThat(successor.getCell(29, 32).offset).isEqualTo(4);
+  }
+
+  @Test
+  void restoresBatchesOfMoreShardsThanStreams() {
+    var shard = new Shard();
+    RecordBatch batch = shard.writeItems(Stream.generate(() -> sampleItem(3)).limit(3));
+    var packer = new RecordPacker();
+    List<RecordDecoder> decoders =
+        Stream.generate(RecordDecoder::new).limit(2 * PackingModel.MAX_STREAM_COUNT).toList();
+    for (RecordDecoder decoder : decoders) {
+      for (RecordCursor record = batch.openCursor(); record.next(); ) {
+        decoder.scanRecord(record, _ -> {});
+      }
+      packer.addBatch(batch.openCursor(), decoder);
+    }
+
+    assertThat(new RecordUnpacker().readBlock(packer.finishBlock(), decoders.size()))
+        .containsOnly(batch.bytes());
+  }
+
+  @Test
   void damagedBlockFailsOnlyAsCorrupt() {
     var shard = new Shard();
     RecordBatch batch = shard.writeItems(Stream.generate(() -> sampleItem(4)).limit(30));
@@ -85,9 +120,9 @@ class RecordPackerTest {
     byte[] block = packer.finishBlock();
 
     List<Throwable> failures = new ArrayList<>();
-    for (int offset = 0; offset < block.length; offset++) {
+    for (int trial = 0; trial < 4 * block.length; trial++) {
       byte[] damaged = block.clone();
-      damaged[offset] = (byte) random.nextInt();
+      damaged[trial % block.length] = (byte) random.nextInt();
       failures.add(catchThrowable(() -> new RecordUnpacker().readBlock(damaged, 1)));
     }
 

@@ -41,6 +41,9 @@ public enum Capability {
   /** A backup that nobody searches may write segments that hold only the history. */
   OMITTED_COLUMNS(FeatureLevel.CAPABILITIES),
 
+  /** Replication frames are packed, in a format with one symbol per variable. */
+  PACKED_FRAMES(FeatureLevel.CAPABILITIES),
+
   /** Old generations are frozen, and then have no role, tail source or upstream of their own. */
   FROZEN_GENERATIONS(FeatureLevel.CAPABILITIES),
 

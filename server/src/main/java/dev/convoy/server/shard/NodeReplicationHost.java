@@ -2,7 +2,7 @@ package dev.convoy.server.shard;
 
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
@@ -57,7 +57,7 @@ final class NodeReplicationHost implements ReplicationHost {
 
   @Override
   public void sendFromSource(String address, boolean crossCluster, SourceFrame frame) {
-    if (!FeatureLevel.BRANCHES.isActive(context.protocol.getState().cluster())) {
+    if (!Capability.PACKED_FRAMES.isActive(context.protocol.getState().cluster())) {
       send(address, crossCluster, frame.bytes());
     } else if (crossCluster) {
       context.packing.sendToFollower(address, frame, getNanoTime());

@@ -13,6 +13,7 @@ import dev.convoy.protocol.replication.ReplicationNode;
 import dev.convoy.protocol.replication.ReplicationSettings;
 import dev.convoy.protocol.replication.boot.BootRecord;
 import dev.convoy.protocol.replication.message.Sender;
+import dev.convoy.server.packing.RetiredPackers;
 import dev.convoy.storage.wal.WriteAheadLog;
 import dev.convoy.transport.Action;
 import java.io.IOException;
@@ -37,6 +38,7 @@ final class ReplicationDriver {
   private final NodeLog log;
   private final SetAsideQueue setAsideQueue;
   private final FlushScheduler flushScheduler;
+  private final RetiredPackers retiredPackers;
   private long catalogFreshAtNanos = CopyStatus.NEVER;
   private int recordedFeatureLevel;
 
@@ -61,6 +63,7 @@ final class ReplicationDriver {
     log = new NodeLog(context, writeAheadLog);
     setAsideQueue = new SetAsideQueue(context, log, diskThread);
     flushScheduler = new FlushScheduler(context);
+    retiredPackers = new RetiredPackers(context.transport::send);
     var host = new NodeReplicationHost(context, log, setAsideQueue, monitor);
     context.protocol.startReplication(
         new ReplicationNode(
@@ -107,6 +110,12 @@ final class ReplicationDriver {
     }
   }
 
+  /** The source at {@code address} runs an earlier release, and has packed a frame. */
+  void onRetiredFrame(String address) {
+    retiredPackers.addSource(address, System.nanoTime());
+    context.protocol.getReplication().onSourceFrameLost(address);
+  }
+
   void onDurable(long ticket) {
     log.onDurable(ticket);
   }
@@ -125,6 +134,7 @@ final class ReplicationDriver {
         context.protocol.getReplication().isWindowMemoryExhausted());
     context.memory.setStalledVoters(context.protocol.getReplication().getStalledVoters());
     context.packing.removeIdleChannels(System.nanoTime());
+    retiredPackers.renewPauses(context.protocol.getState().cluster(), System.nanoTime());
     flushScheduler.tick();
     log.tick();
     setAsideQueue.tick();
