@@ -65,7 +65,7 @@ class CommitVerifierTest {
     PagePool.configurePool(64 << 20);
   }
 
-  /** A pooled page keeps its verified bytes until it is evicted. */
+  /** A pooled page keeps its verified bytes until it is evicted. The scrub must not trust it. */
   @ParameterizedTest
   @ValueSource(longs = {0, 1 << 20})
   void bitThatFlipsAfterItsFirstReadFailsMergesHistoryReadsAndTheScrub(long poolBytes)
@@ -75,8 +75,14 @@ class CommitVerifierTest {
     byte[] original = Files.readAllBytes(file);
     List<ThrowingConsumer<ShardEngine>> readers =
         List.of(
-            engine -> engine.forceMerge(1),
-            engine -> engine.readHistory(0, 1000),
+            engine -> {
+              PagePool.configurePool(poolBytes);
+              engine.forceMerge(1);
+            },
+            engine -> {
+              PagePool.configurePool(poolBytes);
+              engine.readHistory(0, 1000);
+            },
             engine -> engine.verifyFiles(_ -> {}));
     for (ThrowingConsumer<ShardEngine> reader : readers) {
       try (var engine = ShardEngine.open(file.getParent(), RandomLog.SHARD_ID)) {
@@ -85,7 +91,6 @@ class CommitVerifierTest {
         byte[] damaged = original.clone();
         damaged[200] ^= 1;
         Files.write(file, damaged, StandardOpenOption.WRITE);
-        PagePool.configurePool(poolBytes);
 
         assertThatThrownBy(() -> reader.accept(engine)).isInstanceOf(CorruptDataException.class);
       }

@@ -20,6 +20,7 @@ import dev.convoy.index.engine.segment.SealedSegmentWriter;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.index.rows.Row;
+import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.model.Branch;
 import dev.convoy.model.CorruptDataException;
 import java.io.IOException;
@@ -123,17 +124,32 @@ final class SealedSegmentTest {
     assertThat(callCount).hasValue(3 * verified.getDocumentCount());
   }
 
-  @Test
-  void writerRejectsARowThatDiffersFromItsSource() throws IOException {
-    referenceFile = _ -> false;
-    writeHotSegments(0, 1, 50);
-    int documentCount = hotSegments.getFirst().getDocumentCount();
-    var callCount = new AtomicInteger();
-    SealedContent.RowSource unstableRows =
-        (source, document) ->
-            readHotRow(source, callCount.incrementAndGet() == 2 * documentCount ? 0 : document);
+  /** A leader compares the rows while it writes them, and a follower with another file afterwards. */
+  @ParameterizedTest
+  @CsvSource({"false,50", "false,900", "true,50"})
+  void writerRejectsARowThatDiffersFromItsSource(boolean isFollower, int operationCount)
+      throws IOException {
+    referenceFile = isFollower ? _ -> false : null;
+    writeHotSegments(0, 1, operationCount);
+    var faultyRows =
+        new SealedContent.RowSource() {
+          private int remainingCount = hotSegments.getFirst().getDocumentCount();
 
-    assertThatThrownBy(() -> sealSources(hotSegments, unstableRows, _ -> false, null))
+          @Override
+          public Row readRow(int source, int document) {
+            return readHotRow(source, document);
+          }
+
+          @Override
+          public Row copyRow(int source, int document, RowBlockWriter writer) {
+            Row row = readRow(source, document);
+            long version = --remainingCount == 0 ? row.version() + 1 : row.version();
+            writer.addRow(new Row(row.seqNo(), row.branch(), version, row.id(), row.source()));
+            return null;
+          }
+        };
+
+    assertThatThrownBy(() -> sealSources(hotSegments, faultyRows, _ -> false, null))
         .hasMessageContaining("differs from its source");
   }
 
