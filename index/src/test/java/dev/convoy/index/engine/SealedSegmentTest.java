@@ -124,7 +124,9 @@ final class SealedSegmentTest {
     assertThat(callCount).hasValue(3 * verified.getDocumentCount());
   }
 
-  /** A leader compares the rows while it writes them, and a follower with another file afterwards. */
+  /**
+   * A leader compares the rows while it writes them, and a follower with another file afterwards.
+   */
   @ParameterizedTest
   @CsvSource({"false,50", "false,900", "true,50"})
   void writerRejectsARowThatDiffersFromItsSource(boolean isFollower, int operationCount)

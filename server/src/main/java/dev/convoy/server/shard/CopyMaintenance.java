@@ -224,7 +224,18 @@ final class CopyMaintenance {
       return refuseOnFullDisk();
     }
     return runAsync(() -> copy.getIndex().forceMerge(maxSegmentCount), context.mergers)
-        .thenCompose(_ -> uploadOnRequest());
+        .thenCompose(
+            _ -> isSealedAndStored() ? CompletableFuture.completedFuture(null) : uploadOnRequest());
+  }
+
+  /** A merge changes no file of such a copy, so an upload would only list the shard's objects. */
+  private boolean isSealedAndStored() {
+    ShardPlacement placement = findPlacement();
+    long end = copy.getIndex().getFlushedEnd();
+    return placement != null
+        && placement.getDamagedObjectsCount() == 0
+        && placement.getCommit().getHistoryStart() == end
+        && copy.getIndex().getHistoryStart() == end;
   }
 
   CompletableFuture<?> compact(CompactionSpec spec) {

@@ -31,12 +31,14 @@ record GarbageCollector(StoreControl control, CommitRepository repository) {
     collectObjects(shardId, listKeys(shardId));
   }
 
-  void collectObjects(ShardId shardId, Set<ObjectKey> candidates) throws IOException {
+  /** Returns the deleted objects. */
+  List<ObjectKey> collectObjects(ShardId shardId, Set<ObjectKey> candidates) throws IOException {
     ClusterState state = control.getState();
     ShardPlacement placement = StoreControl.getPlacement(state, shardId);
     List<ObjectKey> garbage =
         GarbageRules.listGarbage(state, placement, candidates, repository::findChunkKeys);
     repository.getStore().deleteObjects(garbage.stream().map(ObjectKey::toString).toList());
+    return garbage;
   }
 
   /**

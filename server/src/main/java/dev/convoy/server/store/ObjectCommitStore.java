@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -62,6 +63,9 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private static final int MAX_UNFINISHED_COMMITS = 10_000;
 
   private record FirstAttempt(long term, long stateVersion) {}
+
+  /** The operations below {@code flushedEnd} precede every later advance of the position. */
+  private record UploadRequest(long flushedEnd, long advanceCount) {}
 
   @FunctionalInterface
   private interface Transfer {
@@ -105,6 +109,13 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final Cache<ShardId, FirstAttempt> firstAttempts =
       Caffeine.newBuilder().maximumSize(MAX_UNFINISHED_COMMITS).build();
 
+  /** By shard, the manifest key of a recent upload that deleted every other listed object. */
+  private final Cache<ShardId, String> collectedManifests =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_UNFINISHED_COMMITS)
+          .expireAfterWrite(CollectionQueue.ABANDONED_WRITE_DELAY)
+          .build();
+
   /** {@code stores} is keyed by cluster name and includes this cluster's store. */
   ObjectCommitStore(
       String nodeName,
@@ -136,12 +147,13 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   @Override
   public CompletableFuture<StoredCommit> upload(ShardId shardId, long term, ShardIndex index) {
+    var request = new UploadRequest(index.getFlushedEnd(), positionMarker.getAdvanceCount());
     return startOperation(
         () -> {
           try (var _ = commitLocks.lock(shardId)) {
             uploadPermits.acquire();
             try {
-              return uploadCommit(shardId, term, index);
+              return uploadCommit(shardId, term, index, request);
             } finally {
               uploadPermits.release();
             }
@@ -151,13 +163,12 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   @Override
   public CompletableFuture<StoredCommit> download(ShardId shardId, Path directory) {
-    return downloadFiles(shardId, directory, _ -> true);
+    return downloadFiles(shardId, directory, /* isSealedOnly= */ false);
   }
 
   @Override
   public CompletableFuture<StoredCommit> downloadSealedFiles(ShardId shardId, Path directory) {
-    return downloadFiles(
-        shardId, directory, file -> SegmentFiles.getCompactionEnd(file.getName()) > 0);
+    return downloadFiles(shardId, directory, /* isSealedOnly= */ true);
   }
 
   @Override
@@ -235,6 +246,11 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   @Override
   public void collectGarbage(ShardId shardId) throws IOException {
+    ShardPlacement placement = StoreControl.getPlacement(control.getState(), shardId);
+    if (!placement.getRetainsObjects()
+        && collectedManifests.asMap().remove(shardId, placement.getCommit().getManifestKey())) {
+      return;
+    }
     long startNanos = System.nanoTime();
     while (true) {
       try {
@@ -380,13 +396,26 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   }
 
   private CompletableFuture<StoredCommit> downloadFiles(
-      ShardId shardId, Path directory, Predicate<StoredFile> filter) {
+      ShardId shardId, Path directory, boolean isSealedOnly) {
+    Predicate<StoredFile> filter =
+        file -> !isSealedOnly || SegmentFiles.getCompactionEnd(file.getName()) > 0;
     Recovery recovery = new Recovery(shardId, control.getLocalCluster());
     RecoveryQueue.Attempt attempt =
         pin -> {
           // A cancelled download may still be writing its last chunks.
           try (var _ = directoryLocks.lock(shardId)) {
-            StoredCommit commit = pin.acquire();
+            StoredCommit commit =
+                StoreControl.getPlacement(control.getState(), shardId).getCommit();
+            // A pin costs two state versions, and only the next compaction deletes sealed files.
+            if (isSealedOnly && commit.getHistoryStart() > 0) {
+              try {
+                downloader.download(commit, filter, directory, recovery);
+                return commit;
+              } catch (DamagedObjectException _) {
+                // Only the objects of a pinned commit must exist.
+              }
+            }
+            commit = pin.acquire();
             if (commit.getManifestKey().isEmpty()) {
               throw ConvoyException.shardUnavailable(
                   "shard [" + shardId + "] has no stored commit");
@@ -453,7 +482,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
         executors.createCachedPool(threadName), new ByteSemaphore(poolBytes, 1, maxChunkCount));
   }
 
-  private StoredCommit uploadCommit(ShardId shardId, long term, ShardIndex index)
+  private StoredCommit uploadCommit(
+      ShardId shardId, long term, ShardIndex index, UploadRequest request)
       throws IOException, InterruptedException {
     // The primary of the first term has had no predecessor and no restart.
     boolean isFirstAttempt = term == 1 && firstAttempts.getIfPresent(shardId) == null;
@@ -465,7 +495,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       StoredCommit summary = CommitUploader.summarizeCommit(files);
       if (writer.getPlan().findEquivalentBase(summary) == null) {
         // A backup that lacks a stored operation must be behind a stored position.
-        positionMarker.advancePosition();
+        positionMarker.advancePosition(
+            summary.getEnd() <= request.flushedEnd
+                ? request.advanceCount
+                : positionMarker.getAdvanceCount());
       }
       boolean collectsGarbage = !writer.getPlan().mustRetainObjects(summary);
       return storeCommit(
@@ -527,7 +560,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       StoredCommit commit = transfer.storeCommit();
       firstAttempts.invalidate(shardId);
       if (collectsGarbage) {
-        collectReplacedObjects(shardId, writer);
+        collectReplacedObjects(shardId, writer, commit);
       }
       return commit;
     } catch (IOException | InterruptedException | RuntimeException failure) {
@@ -553,9 +586,17 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     }
   }
 
-  private void collectReplacedObjects(ShardId shardId, CommitWriter writer) {
+  private void collectReplacedObjects(ShardId shardId, CommitWriter writer, StoredCommit commit) {
     try {
-      collector.collectObjects(shardId, writer.getListedObjects());
+      Set<ObjectKey> remaining = new HashSet<>(writer.getListedObjects());
+      collector.collectObjects(shardId, writer.getListedObjects()).forEach(remaining::remove);
+      localRepository
+          .listChunkKeys(ObjectKey.parse(commit.getManifestKey()))
+          .forEach(remaining::remove);
+      // A first upload does not list the directory.
+      if (remaining.isEmpty() && !writer.getListedObjects().isEmpty()) {
+        collectedManifests.put(shardId, commit.getManifestKey());
+      }
     } catch (IOException | RuntimeException e) {
       LOG.info("The garbage of shard {} is collected later: {}", shardId, e.getMessage());
       scheduleCollection(shardId);

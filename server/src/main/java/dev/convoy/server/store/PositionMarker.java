@@ -12,6 +12,7 @@ import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -28,6 +29,11 @@ final class PositionMarker {
   private final ObjectStore store;
   private final ReentrantLock lock = new ReentrantLock();
 
+  private final AtomicLong startedAdvanceCount = new AtomicLong();
+
+  /** The highest number of an advance whose position is stored. The first has the number 1. */
+  private final AtomicLong lastStoredAdvance = new AtomicLong();
+
   /** Guarded by {@link #lock}. */
   private long storedVersion;
 
@@ -37,13 +43,23 @@ final class PositionMarker {
     this.store = store;
   }
 
-  /** Stores a position that no backup from before this call has reached. Blocks. */
-  void advancePosition() throws IOException, InterruptedException {
-    if (BootPositions.isMaintained(control.getState().cluster())) {
+  long getAdvanceCount() {
+    return startedAdvanceCount.get();
+  }
+
+  /**
+   * Ensures that a position is stored that no backup has reached which was taken before {@link
+   * #getAdvanceCount} returned {@code advanceCount}. Queued uploads thus share one. Blocks.
+   */
+  void advancePosition(long advanceCount) throws IOException, InterruptedException {
+    if (lastStoredAdvance.get() <= advanceCount
+        && BootPositions.isMaintained(control.getState().cluster())) {
+      long number = startedAdvanceCount.incrementAndGet();
       TransferPool.waitForResult(
           control.submitLocally(
               Command.newBuilder().setStore(StoreCommand.newBuilder().setAdvanceVersion(true))));
       storePosition();
+      lastStoredAdvance.accumulateAndGet(number, Math::max);
     }
   }
 

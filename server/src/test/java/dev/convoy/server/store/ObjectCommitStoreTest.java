@@ -342,6 +342,39 @@ class ObjectCommitStoreTest {
     assertThat(home.getPlacement().getDamagedObjectsList()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,0", "true,1"})
+  void collectionAfterAnUploadListsOnlyIfThatLeftAnObject(boolean isPinned, int listingCount)
+      throws Exception {
+    uploadCommit(primary, new TestCommit(1, List.of(createFile("old", 10))));
+    if (isPinned) {
+      home.control.submit("home", SHARD, StoreCommand.newBuilder().setAcquirePin("reader")).get();
+    }
+    uploadCommit(primary, new TestCommit(2, List.of(createFile("new", 10))));
+    home.updatePlacement(placement -> placement.clearCommitPins());
+    home.store.listingCount.set(0);
+
+    primary.collectGarbage(SHARD);
+
+    assertThat(home.store.objects).hasSize(2);
+    assertThat(home.store.listingCount).hasValue(listingCount);
+  }
+
+  @Test
+  void sealedFilesArePinnedOnlyAfterAnObjectWasMissing() throws Exception {
+    uploadCommit(primary, new TestCommit(1, List.of(createFile("old", 10))));
+    home.updatePlacement(placement -> placement.getCommitBuilder().setHistoryStart(1));
+    ClusterState outdatedState = home.control.getState();
+    primary.downloadSealedFiles(SHARD, target).get();
+    assertThat(home.control.getState().version()).isEqualTo(outdatedState.version());
+
+    StoredCommit current = uploadCommit(primary, new TestCommit(2, List.of(createFile("new", 10))));
+    home.outdatedState = outdatedState;
+
+    assertThat(backup.downloadSealedFiles(SHARD, target).get()).isEqualTo(current);
+    assertThat(home.getPlacement().getDamagedObjectsList()).isEmpty();
+  }
+
   @Test
   void transfersOnlyChangedChunksAndDeletesReplacedOnes() throws Exception {
     Path large = createFile("large", 2 * CHUNK_BYTES + 1);

@@ -98,6 +98,26 @@ class PositionMarkerTest {
   }
 
   @Test
+  void onlyUploadsThatWereRequestedBeforeAnAdvanceShareItsPosition() throws Exception {
+    var marker = new PositionMarker("uploader", region.control, region.store);
+    long earlyCount = marker.getAdvanceCount();
+    marker.advancePosition(earlyCount);
+    marker.advancePosition(earlyCount);
+    assertThat(region.store.writtenKeys).hasSize(1);
+
+    ClusterState laterBackup = getState();
+    long lateCount = marker.getAdvanceCount();
+    region.store.beforePut =
+        () -> {
+          throw new IOException("the store is down");
+        };
+    assertThatThrownBy(() -> marker.advancePosition(lateCount)).hasMessageContaining("down");
+    region.store.beforePut = () -> {};
+    marker.advancePosition(lateCount);
+    assertThat(bootAndDetectRestore(laterBackup)).isTrue();
+  }
+
+  @Test
   void earlierFeatureLevelStoresNoPosition() throws Exception {
     setFeatureLevel(FeatureLevel.BRANCHES);
     uploadCommit();

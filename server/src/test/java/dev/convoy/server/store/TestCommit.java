@@ -37,7 +37,8 @@ record TestCommit(long end, List<Path> files) implements CommitFiles {
   public void close() {}
 
   ShardIndex toIndex() {
-    return TestRegion.createStub(ShardIndex.class, Map.of("acquireCommit", _ -> this));
+    return TestRegion.createStub(
+        ShardIndex.class, Map.of("acquireCommit", _ -> this, "getFlushedEnd", _ -> end));
   }
 
   void assertCopiedTo(Path directory) throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.cli.bench.workload.Schema;
 import dev.convoy.cli.bench.workload.Search;
 import dev.convoy.cli.bench.workload.Workload;
+import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.search.PartialResult;
@@ -17,6 +18,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.Json;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -60,6 +62,12 @@ public final class SearchBenchmark implements Callable<Integer> {
 
   @Option(names = "--bodies", description = "a file with one search per line, in place of the mix")
   Path bodiesFile;
+
+  @Option(names = "--seal", description = "seal every generation")
+  boolean sealsGenerations;
+
+  @Option(names = "--sort-field", description = "of the sealed files")
+  String sortField;
 
   @Option(names = "--dir", required = true, description = "later runs reuse its segments")
   Path directory;
@@ -131,7 +139,14 @@ public final class SearchBenchmark implements Callable<Integer> {
         copy.merge();
       }
     }
-    if (generation < generationCount - 1) {
+    if (sealsGenerations && copy.engine().getHistoryStart() == 0) {
+      copy.applyRecord(
+          ((ShardWriter.Prepared) writer.prepareMerge(MergeWriter::putReset, index)).record());
+      copy.engine().compact(new CompactionSpec(writer.getPreparedEnd(), sortField));
+      System.out.printf(
+          "sealed: %.2f B per event%n",
+          (double) copy.engine().getStatistics().sizeBytes() / (end - start));
+    } else if (generation < generationCount - 1) {
       copy.flush();
     }
     return new Generation(index, copy);
