@@ -31,9 +31,16 @@ public final class RetryWindow {
 
   /** A rolled-over generation takes no create with an id, so an id that it lacks stays absent. */
   public static boolean isClosedTo(IndexInfo index, WriteItem item) {
-    return item.type() == WriteItem.Type.CREATE
-        && item.id() != null
-        && RunningTime.isRolledOver(index);
+    return isCheckedCreate(item) && RunningTime.isRolledOver(index);
+  }
+
+  public static boolean isCheckedCreate(WriteItem item) {
+    return item.type() == WriteItem.Type.CREATE && item.id() != null;
+  }
+
+  /** Only a tail adds ids to a rolled-over generation. Its recovery then raises this round. */
+  public static int getCheckRound(IndexInfo writeIndex) {
+    return writeIndex.getRetryWindow().getCheckRound();
   }
 
   /** Returns false only if {@code index} is known to hold no document with this timestamp. */

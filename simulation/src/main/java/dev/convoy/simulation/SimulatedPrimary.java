@@ -67,8 +67,8 @@ final class SimulatedPrimary
         case WriteAdmission.UpdateCatalog(Command command) ->
             node.metadata.submitCommand(
                 command, () -> responder.accept(new ShardWriteResponse.Retry(false)));
-        case WriteAdmission.Validate _ ->
-            validateWrite(retryDetector.skipAppliedRecords(write), plan, responder);
+        case WriteAdmission.Validate(IndexInfo index, var _) ->
+            validateWrite(retryDetector.skipAppliedRecords(write), index, plan, responder);
       }
     } catch (ConvoyException refusal) {
       responder.accept(new ShardWriteResponse.Failed(refusal));
@@ -184,7 +184,10 @@ final class SimulatedPrimary
   }
 
   private void validateWrite(
-      ShardWrite write, SimulatedRecord plan, Consumer<ShardWriteResponse> responder)
+      ShardWrite write,
+      IndexInfo index,
+      SimulatedRecord plan,
+      Consumer<ShardWriteResponse> responder)
       throws IOException {
     RecordBatch original = retryDetector.findOriginal(write);
     if (original != null) {
@@ -195,7 +198,7 @@ final class SimulatedPrimary
     List<WriteItem> logged = new ArrayList<>();
     for (WriteItem item : write.items()) {
       // As in the real writer, a conflict takes precedence.
-      if (RetryWindow.isClosedTo(copy.getIndex(), item)
+      if (RetryWindow.isClosedTo(index, item)
           && !plan.findRecord(requireNonNull(item.id())).isLive()) {
         plan.results.add(WriteErrors.ROLLED_OVER);
       } else {

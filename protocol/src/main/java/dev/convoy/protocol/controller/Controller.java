@@ -219,6 +219,7 @@ public final class Controller {
         Indices.delete(transaction, command.getDeleteIndex());
       }
       case ROLLOVER -> result.mergeFrom(Streams.rollOver(transaction, command.getRollover()));
+      case FENCE_CREATES -> Streams.fenceCreates(transaction, command.getFenceCreates());
       case RECORD_TIME_RANGES ->
           Generations.recordTimeRanges(transaction, command.getRecordTimeRanges());
       case PUT_MAPPING -> Indices.putMapping(transaction, command.getPutMapping());

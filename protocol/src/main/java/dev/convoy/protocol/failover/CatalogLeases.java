@@ -53,6 +53,7 @@ public final class CatalogLeases {
     return switch (command.getKindCase()) {
       case AUTO_CREATE,
           CHECK_BOOT,
+          FENCE_CREATES,
           RAISE_FEATURE_LEVEL,
           RECORD_SKIPPED_REFRESH,
           RECORD_TIME_RANGES,

@@ -250,34 +250,41 @@ final class DuplicateRemoval {
 
   /**
    * A create that checked this shard before the tail arrived may still be on its way to the write
-   * index. After a rollover it is either visible there, or refused and checked again.
+   * index. After the fence it is either visible there, or refused and checked again.
    */
   private void fenceCreates(long end, MergeHost.Continuation next) {
-    // After this read barrier, whichever rollover replaces the write index follows the import.
-    // Shards that recover together therefore share one.
-    host.submitCommand(
-        Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()).build(),
+    MergeHost.Continuation recordFence =
         () -> {
-          ClusterState state = host.getState();
-          StreamInfo stream = EventCopy.getStream(state, task.getIndex(state));
-          if (stream.getIndexUuidsCount() == 0) {
-            // The stream is being deleted, so it takes no creates.
-            fencedEnd = end;
-            next.run();
-            return;
-          }
-          var rollover =
-              Rollover.newBuilder()
-                  .setStream(stream.getName())
-                  .setExpectedWriteIndex(stream.getIndexUuidsList().getLast())
-                  .setForRecovery(true);
-          host.submitCommand(
-              Command.newBuilder().setRollover(rollover).build(),
-              () -> {
-                fencedEnd = end;
-                next.run();
-              });
-        });
+          fencedEnd = end;
+          next.run();
+        };
+    ClusterState state = host.getState();
+    if (FeatureLevel.CAPABILITIES.isActive(state.cluster())) {
+      host.submitCommand(
+          Command.newBuilder().setFenceCreates(task.getIndex(state).getStream()).build(),
+          recordFence);
+    } else {
+      // After this read barrier, whichever rollover replaces the write index follows the import.
+      host.submitCommand(
+          Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()).build(),
+          () -> rollOverStream(recordFence));
+    }
+  }
+
+  private void rollOverStream(MergeHost.Continuation next) throws IOException {
+    ClusterState state = host.getState();
+    StreamInfo stream = EventCopy.getStream(state, task.getIndex(state));
+    if (stream.getIndexUuidsCount() == 0) {
+      // The stream is being deleted, so it takes no creates.
+      next.run();
+      return;
+    }
+    var rollover =
+        Rollover.newBuilder()
+            .setStream(stream.getName())
+            .setExpectedWriteIndex(stream.getIndexUuidsList().getLast())
+            .setForRecovery(true);
+    host.submitCommand(Command.newBuilder().setRollover(rollover).build(), next);
   }
 
   /** A page is checked again after its removals, since a changed document is not removed. */

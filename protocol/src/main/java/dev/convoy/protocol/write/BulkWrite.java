@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A create with an id is stored once because a rolled-over generation takes no such create. An
  * id that its check finds absent therefore stays absent, and the write index orders the remaining
- * creates of that id. If that index has rolled over too, the item starts again with all its checks.
+ * creates of that id. If that index has rolled over too, or a tail has raised its check round, the
+ * item starts again with all its checks.
  *
  * <p>Items whose outcome depends on a former leader's tail delay no item of another id. They run
  * again at the end, once the tail is merged, or keep their 503 at the timeout.

@@ -19,6 +19,7 @@ import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
+import java.util.stream.Stream;
 
 /**
  * Tells whether writes that a former leader acknowledged may yet be merged, so that a write whose
@@ -90,8 +91,9 @@ public final class OutstandingTails {
       return false;
     }
     for (long uuid : stream.getIndexUuidsList()) {
-      IndexInfo generation = requireNonNull(state.indices().get(uuid));
-      if (!generation.getMayHaveDuplicates() && !generation.getIncomplete()) {
+      IndexInfo generation = state.unfrozenIndices().get(uuid);
+      if (generation == null
+          || !(generation.getMayHaveDuplicates() || generation.getIncomplete())) {
         continue;
       }
       for (int shard = 0; shard < generation.getShardCount(); shard++) {
@@ -119,7 +121,7 @@ public final class OutstandingTails {
         && (Completeness.mayLackWrites(cluster)
             || cluster.getFailover().getUnadoptedClustersCount() > 0
             || stream.getIndexUuidsList().stream()
-                .map(uuid -> requireNonNull(state.indices().get(uuid)))
+                .flatMap(uuid -> Stream.ofNullable(state.unfrozenIndices().get(uuid)))
                 .anyMatch(other -> other.getMayHaveDuplicates() || other.getIncomplete()));
   }
 

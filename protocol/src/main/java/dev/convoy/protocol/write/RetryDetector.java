@@ -84,7 +84,12 @@ public final class RetryDetector {
         scanLog(position, end, cursor -> cursor.requestId().equals(write.requestId()));
     long retryFromSeqNo = found == null ? Math.max(position, end) : found.firstSeqNo();
     return new ShardWrite(
-        write.shardId(), write.term(), write.requestId(), retryFromSeqNo, write.items());
+        write.shardId(),
+        write.term(),
+        write.requestId(),
+        retryFromSeqNo,
+        write.checkRound(),
+        write.items());
   }
 
   /** Returns the record that an earlier attempt of {@code write} logged, or null if none did. */

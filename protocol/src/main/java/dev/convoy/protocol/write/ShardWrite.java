@@ -1,6 +1,7 @@
 package dev.convoy.protocol.write;
 
 import dev.convoy.model.RequestId;
+import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import java.util.List;
@@ -13,8 +14,20 @@ import java.util.List;
  * @param retryFromSeqNo {@link #FIRST_ATTEMPT} if no earlier attempt can have been logged.
  *     Otherwise a committed end of this shard that the coordinator saw before the first attempt (0
  *     if none): the primary searches its log from there for {@code requestId}.
+ * @param checkRound the {@link RetryWindow#getCheckRound round} in which the coordinator checked
+ *     the ids of the creates
  */
 public record ShardWrite(
-    ShardId shardId, long term, RequestId requestId, long retryFromSeqNo, List<WriteItem> items) {
+    ShardId shardId,
+    long term,
+    RequestId requestId,
+    long retryFromSeqNo,
+    int checkRound,
+    List<WriteItem> items) {
   public static final long FIRST_ATTEMPT = -1;
+
+  public ShardWrite(
+      ShardId shardId, long term, RequestId requestId, long retryFromSeqNo, List<WriteItem> items) {
+    this(shardId, term, requestId, retryFromSeqNo, 0, items);
+  }
 }

@@ -127,6 +127,18 @@ class DuplicateRemovalTest implements MergeHost {
   }
 
   @Test
+  void fenceCreatesNoGenerationAtTheLatestLevel() throws IOException {
+    snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber());
+    new Generation(FIRST, FIRST, MILLIS).index.clearTimeRanges();
+    var unrelated = new Generation(SECOND, SECOND, 2 * MILLIS);
+
+    checkAllGenerations();
+
+    assertThat(commands).noneMatch(Command::hasRollover);
+    assertThat(commands.getLast().getFenceCreates()).isEqualTo(unrelated.index.getStream());
+  }
+
+  @Test
   void findsATailThatTheRecordedTimeRangesLack() throws IOException {
     var tail = new Generation(FIRST, FIRST, MILLIS);
     tail.index.clearTimeRanges();

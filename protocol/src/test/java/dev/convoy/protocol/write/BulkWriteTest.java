@@ -10,6 +10,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RequestId;
+import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
@@ -181,6 +182,23 @@ class BulkWriteTest implements WriteHost {
 
     assertThat(listSentIds()).containsExactly("a", "b", "a", "a");
     assertThat(completions).hasSize(1);
+  }
+
+  @Test
+  void createThatWasCheckedBeforeAFenceIsRefusedAndCheckedAgain() throws IOException {
+    startBulk(createItem(CREATE, "events", "a"));
+    answerLastWrite(WriteErrors.ROLLED_OVER);
+    assertThat(isLastWriteRefused()).isFalse();
+
+    snapshot.setVersion(2).getIndicesBuilder(2).getRetryWindowBuilder().setCheckRound(1);
+    assertThat(isLastWriteRefused()).isTrue();
+    answerLastWrite(WriteErrors.ROLLED_OVER);
+    answerLastWrite(WriteErrors.ROLLED_OVER);
+
+    assertThat(sentWrites)
+        .map(sent -> sent.write.shardId().indexUuid())
+        .containsExactly(2L, 3L, 2L, 3L);
+    assertThat(isLastWriteRefused()).isFalse();
   }
 
   @Test
@@ -368,6 +386,13 @@ class BulkWriteTest implements WriteHost {
     var write = new ShardWrite(shardId, 1, RequestId.INTERNAL, ShardWrite.FIRST_ATTEMPT, List.of());
     var admission = new WriteAdmission(getState(), shardId, 1, new StoredEvents());
     return (WriteAdmission.Validate) admission.admitWrite(getState(), write);
+  }
+
+  private boolean isLastWriteRefused() throws IOException {
+    ShardWrite write = sentWrites.getLast().write;
+    var admission = new WriteAdmission(getState(), write.shardId(), 1, new StoredEvents());
+    var validation = (WriteAdmission.Validate) admission.admitWrite(getState(), write);
+    return RetryWindow.isClosedTo(validation.index(), write.items().getFirst());
   }
 
   private WriteResult checkStoredId() throws IOException {

@@ -37,6 +37,9 @@ public final class NodeExecutors implements Closeable {
   /** Short tasks: validating writes, applying records and reading history. */
   public final ExecutorService shardWorkers;
 
+  /** Id checks, which may read old generations. Writes without ids must not queue behind them. */
+  public final ExecutorService idCheckers;
+
   /** Flushes and file removal, which must not queue behind a long merge. */
   public final ExecutorService flushers;
 
@@ -55,6 +58,7 @@ public final class NodeExecutors implements Closeable {
   public NodeExecutors(MonitorRegistry monitor) {
     this.monitor = monitor;
     shardWorkers = createFixedPool("shard-worker", Math.max(2, CORE_COUNT));
+    idCheckers = createFixedPool("id-check", Math.max(2, CORE_COUNT));
     flushers = createFixedPool("shard-flush", Math.max(2, CORE_COUNT / 4));
     mergers = createFixedPool("shard-merge", Math.max(2, CORE_COUNT / 8));
     compactors = createFixedPool("shard-compact", Math.max(1, CORE_COUNT / 2));

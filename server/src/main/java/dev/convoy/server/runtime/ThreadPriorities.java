@@ -42,7 +42,7 @@ final class ThreadPriorities {
   // Linux keeps 15 characters of a name.
   private static final Pattern URGENT_NAMES =
       Pattern.compile(
-          "http|transport|replication|wal-write|shard-worker|request-worker|thread-priority");
+          "http|transport|replication|wal-write|shard-worker|id-check|request-worker|thread-priority");
   private static final Pattern COLLECTOR_NAMES = Pattern.compile("ZWorker|ZDriver");
   private static final Pattern SEARCH_NAMES = Pattern.compile("search-(\\d|slice)");
   private static final Pattern BACKGROUND_NAMES =

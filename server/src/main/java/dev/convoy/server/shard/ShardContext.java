@@ -33,6 +33,7 @@ final class ShardContext {
   final HeapBudgets budgets;
   final EngineResources engineResources;
   final ExecutorService workers;
+  final ExecutorService idCheckers;
   final ExecutorService flushers;
   final ExecutorService mergers;
   final ExecutorService compactors;
@@ -89,6 +90,7 @@ final class ShardContext {
             budgets.termBufferBytes,
             shardId -> metadata.getState().indices().get(shardId.indexUuid()));
     workers = executors.shardWorkers;
+    idCheckers = executors.idCheckers;
     flushers = executors.flushers;
     mergers = executors.mergers;
     compactors = executors.compactors;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * request  = version, header length, header, sources
- * header   = count, (shard, term, request id, retry position, count, item*)*
+ * header   = count, (shard, term, request id, retry position, [check round], count, item*)*
  * item     = type and flags, [id], [if_seq_no, if_primary_term], [checked timestamp], [external version], [dynamic templates], source length
  * response = version, count, (COMMITTED* [branch] end count result* | RETRY possiblyLogged | FAILED error)*
  * result   = SUCCESSOR | FAILURE error | REPETITION | outcome epoch term (end - seqNo) version
@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardWriteCodec {
   private static final int VERSION = 2;
+
+  /** Only a request with a check round above 0 has it. */
+  private static final int CHECK_ROUND_VERSION = 3;
 
   private static final int TYPE_MASK = 0b11;
   private static final int HAS_ID = 0b100;
@@ -71,6 +74,7 @@ final class ShardWriteCodec {
   static byte[] encodeRequest(List<ShardWrite> writes) {
     var header = new ByteWriter(writes.size() * TYPICAL_WRITE_BYTES);
     int sourceBytes = 0;
+    boolean hasCheckRounds = writes.stream().anyMatch(write -> write.checkRound() != 0);
     header.writeVarLong(writes.size());
     for (ShardWrite write : writes) {
       header.writeShardId(write.shardId());
@@ -78,6 +82,9 @@ final class ShardWriteCodec {
       header.writeVarLong(write.requestId().sessionId());
       header.writeVarLong(write.requestId().number());
       header.writeZigZag(write.retryFromSeqNo());
+      if (hasCheckRounds) {
+        header.writeVarLong(write.checkRound());
+      }
       header.writeVarLong(write.items().size());
       for (WriteItem item : write.items()) {
         writeItemHeader(header, item);
@@ -86,7 +93,7 @@ final class ShardWriteCodec {
     }
     // The size is exact, so the backing array is the payload and the sources are copied once.
     var output = new ByteWriter(1 + Long.BYTES + header.length() + sourceBytes);
-    output.writeByte(VERSION);
+    output.writeByte(hasCheckRounds ? CHECK_ROUND_VERSION : VERSION);
     output.writeLong(header.length());
     output.writeBytes(header.array(), 0, header.length());
     for (ShardWrite write : writes) {
@@ -101,7 +108,8 @@ final class ShardWriteCodec {
 
   /** The items' sources are ranges of {@code payload}. */
   static List<ShardWrite> decodeRequest(byte[] payload) {
-    ByteReader sources = openPayload(payload);
+    var sources = new ByteReader(payload);
+    boolean hasCheckRounds = readVersion(sources, CHECK_ROUND_VERSION) == CHECK_ROUND_VERSION;
     int headerLength = (int) sources.readLong();
     var header = new ByteReader(payload, sources.skip(headerLength), headerLength);
     int writeCount = header.readCount();
@@ -111,12 +119,13 @@ final class ShardWriteCodec {
       long term = header.readVarLong();
       var requestId = new RequestId(header.readVarLong(), header.readVarLong());
       long retryFromSeqNo = header.readZigZag();
+      int checkRound = hasCheckRounds ? header.readVarInt() : 0;
       int itemCount = header.readCount();
       List<WriteItem> items = new ArrayList<>(itemCount);
       for (int j = 0; j < itemCount; j++) {
         items.add(readItem(header, sources));
       }
-      writes.add(new ShardWrite(shardId, term, requestId, retryFromSeqNo, items));
+      writes.add(new ShardWrite(shardId, term, requestId, retryFromSeqNo, checkRound, items));
     }
     return writes;
   }
@@ -155,7 +164,8 @@ final class ShardWriteCodec {
   }
 
   static List<ShardWriteResponse> decodeResponses(byte[] payload) {
-    ByteReader input = openPayload(payload);
+    var input = new ByteReader(payload);
+    var _ = readVersion(input, VERSION);
     int count = input.readCount();
     List<ShardWriteResponse> responses = new ArrayList<>(count);
     Branch branch = Branch.NONE;
@@ -176,13 +186,12 @@ final class ShardWriteCodec {
     return responses;
   }
 
-  private static ByteReader openPayload(byte[] payload) {
-    var input = new ByteReader(payload);
+  private static int readVersion(ByteReader input, int maxVersion) {
     int version = input.readByte();
-    if (version != VERSION) {
+    if (version < VERSION || version > maxVersion) {
       throw new CorruptDataException("unknown shard write format version " + version);
     }
-    return input;
+    return version;
   }
 
   private static void writeItemHeader(ByteWriter header, WriteItem item) {

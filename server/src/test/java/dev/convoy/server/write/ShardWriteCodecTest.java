@@ -62,6 +62,16 @@ class ShardWriteCodecTest {
           new ShardWriteResponse.Failed(ConvoyException.overloaded("busy")));
 
   @Test
+  void onlyARequestWithACheckRoundHasVersion3() {
+    var write = new ShardWrite(new ShardId(6, 0), 1, new RequestId(4, 5), 900, 300, List.of());
+    byte[] payload = ShardWriteCodec.encodeRequest(List.of(write));
+
+    assertThat(ShardWriteCodec.decodeRequest(payload)).containsExactly(write);
+    assertThat(payload[0]).isEqualTo((byte) 3);
+    assertThat(ShardWriteCodec.encodeRequest(WRITES)[0]).isEqualTo((byte) 2);
+  }
+
+  @Test
   void decodesItsOwnRequest() {
     List<ShardWrite> decoded = ShardWriteCodec.decodeRequest(ShardWriteCodec.encodeRequest(WRITES));
     assertThat(decoded)

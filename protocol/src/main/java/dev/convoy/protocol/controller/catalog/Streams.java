@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller.catalog;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RetryWindow;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.IndexInfo;
@@ -80,6 +81,24 @@ public final class Streams {
           .setNewIndex(transaction.getIndex(uuids.get(uuids.indexOf(expected) + 1)).getName());
     }
     return result.build();
+  }
+
+  /** Makes the write index of stream {@code name}, if there is one, refuse earlier id checks. */
+  public static void fenceCreates(Transaction transaction, String name) {
+    StreamInfo stream = transaction.getState().streams().get(name);
+    if (stream == null) {
+      return;
+    }
+    IndexInfo writeIndex =
+        Indices.getWritableIndex(transaction, stream.getIndexUuidsList().getLast());
+    if (writeIndex.hasRetryWindow()) {
+      IndexInfo.Builder fenced = writeIndex.toBuilder();
+      fenced.getRetryWindowBuilder().setCheckRound(RetryWindow.getCheckRound(writeIndex) + 1);
+      transaction.putIndex(fenced.build());
+    } else {
+      // A round would make the derived window of the first release's index an empty one.
+      appendForRecovery(transaction, stream);
+    }
   }
 
   /**
