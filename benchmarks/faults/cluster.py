@@ -47,6 +47,10 @@ class Cluster:
     def get_port(self, region: str) -> int:
         return (self.list_healthy_ports(region) or [self.ports[region + "-0"]])[-1]
 
+    def read_cpu_seconds(self, region: str) -> float:
+        stats = [pathlib.Path(f"/proc/{self.members[name]['pid']}/stat").read_text().rsplit(")", 1)[1].split() for name in self.list_nodes(region)]
+        return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+
     def send_signal(self, names: list[str], signal_number: int) -> None:
         for name in names:
             os.kill(self.members[name]["pid"], signal_number)

@@ -27,7 +27,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from cluster import Cluster, FSYNC_HANG, create_streams, start_cluster
+from cluster import Cluster, FSYNC_HANG, REGIONS, create_streams, start_cluster
 from history import create_history
 from http_client import Json, get_time, log_message, wait_until
 from load import Load
@@ -38,12 +38,16 @@ from run import Run
 from soak import run_soak
 from verification import verify_history
 
+BASELINE_SECONDS = 15
 Fault = tuple[Any, ...]  # A coroutine function, and its arguments after the Run.
 
 
 async def run_baseline(run: Run) -> None:
+    """Notes the cores that the load takes, to show whether earlier faults have left it more expensive."""
     run.begin_fault()
-    await asyncio.sleep(15)
+    before = {region: run.cluster.read_cpu_seconds(region) for region in REGIONS}
+    await asyncio.sleep(BASELINE_SECONDS)
+    run.notes["cores"] = {region: round((run.cluster.read_cpu_seconds(region) - before[region]) / BASELINE_SECONDS, 3) for region in REGIONS}
 
 
 def build_faults() -> dict[str, Fault]:
