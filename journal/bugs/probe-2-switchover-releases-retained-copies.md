@@ -11,7 +11,7 @@ Status: fixed
 - **Cause.** At the new leader's first snapshot, `CatalogMirror.resolveRetainedDeletions` releases each retained index that this leader does not list. The new leader has only mirrored the deletion, so it retains nothing.
 - **Fix.** Without a group, a follower keeps such copies while its leader awaits the catalog of a third cluster whose loss it has not accepted. It checks that at every catalog update.
 - **Cost.** The disk of those copies, within the same limits as on a leader, and one scan of the indices per update.
-- **Limit.** They are released once the leader has merged that catalog. If the third cluster is cut off again before it mirrors the deletion, and is promoted, it still gets no tail.
+- **Limit.** They are released once the leader has merged that catalog. If the third cluster is cut off again before it mirrors the deletion, and is promoted, it still gets no tail. [undelete-10](undelete-10-mirrored-deletion-drops-tail.md) has removed this limit.
 - **Rejected.** A 503 for the switchover: one unreachable follower would block maintenance for 12 hours after each deletion.
 - **Seen in the sweep.** Seed 97001285 of `--local` stalled with the fix and passed without it. The leader had voted for a switchover 75 ms after the controller of its target failed over, and nobody repeated the promotion. Seed 97002918 stalls in the same way with and without the fix.
 - **Test.** `RetainedDeletionsOnFollowerTest`

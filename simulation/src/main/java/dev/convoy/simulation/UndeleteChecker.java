@@ -29,6 +29,8 @@ final class UndeleteChecker {
   private final World world;
   private final Map<ShardId, List<History>> writesByShard = new TreeMap<>();
 
+  private final Set<History> acknowledgedWrites = new HashSet<>();
+
   /** By region and snapshot, the epoch of its deletion. */
   private final Map<List<String>, Long> deletionEpochs = new HashMap<>();
 
@@ -47,6 +49,10 @@ final class UndeleteChecker {
 
   void recordWrite(ShardId shardId, History log) {
     writesByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(log);
+  }
+
+  void recordAcknowledged(History log) {
+    acknowledgedWrites.add(log);
   }
 
   void recordCommand(ClusterState before, ClusterState after) {
@@ -167,8 +173,16 @@ final class UndeleteChecker {
                     deletion.index.getUuid() == shardId.indexUuid() && deletion.epoch < epoch);
         HighWaterMarks heldMarks =
             region.committedMarks.getOrDefault(shardId, HighWaterMarks.EMPTY);
+        // A leader that has handed over can still commit a write, but does not acknowledge it.
+        History restored = world.histories.getRestoredPrefix(shardId);
         streamExpectedWrites(shardId)
             .filter(write -> write.branch.epoch() <= epoch)
+            .filter(
+                write ->
+                    write.branch.epoch() == epoch
+                        || write.equals(restored)
+                        || acknowledgedWrites.contains(write)
+                        || heldMarks.getEnd(write.branch) >= write.getEnd())
             .filter(
                 write ->
                     write.branch.epoch() > voidedEpoch

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,14 @@ final class UndeleteWorkload {
       for (History log : plan.createRecords(RequestId.INTERNAL)) {
         writer.appendRecord(log);
         checker.recordWrite(copy.shardId, log);
+        writer.primary.enqueueAnswer(
+            null,
+            List.of(),
+            response -> {
+              if (response instanceof ShardWriteResponse.Committed) {
+                checker.recordAcknowledged(log);
+              }
+            });
       }
     }
   }

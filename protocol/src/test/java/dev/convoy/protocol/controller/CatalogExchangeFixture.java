@@ -9,6 +9,7 @@ import dev.convoy.protocol.catalog.CatalogPoll;
 import dev.convoy.protocol.catalog.CatalogPoller;
 import dev.convoy.protocol.catalog.FollowerCatalogs;
 import dev.convoy.protocol.controller.leadership.RoleChanges;
+import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -90,6 +91,7 @@ public final class CatalogExchangeFixture implements CatalogPoller.Effects {
     nowNanos += TimeUnit.SECONDS.toNanos(1);
     cluster.update(RoleChanges::applyBatch);
     cluster.update(transaction -> followers.tick(transaction, nowNanos));
+    cluster.update(new RetainedDeletions(cluster.getState())::releaseIfDue);
     poller.tick(cluster.getController());
   }
 

@@ -372,7 +372,7 @@ class CatalogMergeTest {
     exchangeCatalogs(west, home);
     assertThat(west.getIndex("orders").hasPendingDeletion()).isTrue();
     exchangeCatalogs(12, west, home);
-    assertThat(west.getState().indices()).doesNotContainKey(uuid);
+    assertThat(west.getState().findIndex(uuid)).isNull();
     west.create("orders");
 
     exchangeCatalogs(west, home, east);

@@ -137,7 +137,12 @@ public final class CatalogMirror {
                 .distinct()
                 .toList();
     for (IndexInfo index : listDeletedIndices(candidateUuids)) {
-      transaction.removeIndex(index);
+      if (ClusterState.isDeleted(index) || updatedIndices.containsKey(index.getUuid())) {
+        transaction.removeIndex(index);
+      } else {
+        RetainedDeletions.mirrorDeletion(
+            transaction, transaction.getIndex(index.getUuid()), leader);
+      }
       IndexMerges.removeFromTarget(transaction, index);
       streamsToPrune.add(index.getStream());
     }
@@ -223,19 +228,15 @@ public final class CatalogMirror {
   }
 
   /**
-   * Returns whether {@code index} is a retained deletion that the leader does not list, while it
-   * awaits the catalog of a third cluster that may have written in that index.
+   * Returns whether {@code index} is a retained deletion that the leader does not list, while a
+   * third cluster may have written in that index, or may yet do so.
    */
   private boolean mayLeaderAdopt(IndexInfo index) {
     return ClusterState.isDeleted(index)
         && index.hasFollow()
         && !index.getRetainedDeletion().getIsForUploadOnly()
         && !updatedIndices.containsKey(index.getUuid())
-        && !Leadership.hasGroup(leader)
-        && Capability.RETAINED_TAILS.isActive(leader)
-        && leader.getFailover().getUnadoptedClustersList().stream()
-            .filter(member -> !member.equals(transaction.getCluster().getName()))
-            .anyMatch(member -> !MemberReports.isExcluded(leader, member));
+        && !RetainedDeletions.areDeletionsFinal(leader, transaction.getCluster().getName());
   }
 
   private boolean isSettingOfSkippedIndex(String changeKey) {

@@ -7,7 +7,6 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Member;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.catalog.Indices;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -92,7 +91,7 @@ public final class DeletionHolders {
 
   /** Removes {@code index}, for which {@link #awaitsTail} is false. */
   static void removeIndex(Transaction transaction, IndexInfo index) {
-    Indices.remove(transaction, index);
+    RetainedDeletions.applyMergedDeletion(transaction, index);
     for (String name : transaction.getCluster().getFailover().getUnadoptedClustersList()) {
       Members.updateMember(
           transaction, name, member -> member.setDeletionRound(member.getRequestedRound()));

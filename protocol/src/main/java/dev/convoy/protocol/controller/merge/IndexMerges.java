@@ -135,7 +135,7 @@ public final class IndexMerges {
   public static void releaseOrphans(Transaction transaction) {
     for (IndexInfo index : transaction.getState().unfrozenIndices().values()) {
       ClusterState state = transaction.getState();
-      if (index.getMergedInto() != 0 && !state.indices().containsKey(index.getMergedInto())) {
+      if (index.getMergedInto() != 0 && !state.hasIndex(index.getMergedInto())) {
         IndexInfo.Builder released =
             index.toBuilder()
                 .clearMergedInto()

@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller.merge;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -22,14 +23,17 @@ import dev.convoy.protocol.controller.state.RunningClock;
 import dev.convoy.protocol.controller.state.Transaction;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Keeps the copies of an index that the leader has deleted, for as long as a successor could void
- * the deletion and would then need their tail. Such an index is {@link ClusterState#isDeleted
- * deleted} for clients and followers. Its holder reports it to the next leader, and then mirrors
- * that leader's entry or removes it.
+ * Keeps the copies of a deleted index for as long as a successor could void the deletion and would
+ * then need their tail. That holds in every cluster that may have operations which no other one
+ * retains: the leader that decides or merges the deletion, and a follower whose tail that leader
+ * has not merged. Such an index is {@link ClusterState#isDeleted deleted} for clients and
+ * followers. Its holder reports it to the next leader, and then mirrors that leader's entry or
+ * removes it once {@link #areDeletionsFinal}.
  *
  * <p>The copies also stay until the store has their writes; see {@link DeletedIndices}.
  *
@@ -61,21 +65,79 @@ public final class RetainedDeletions {
             !ClusterState.isDeleted(
                 state.indices().getOrDefault(uuid, IndexInfo.getDefaultInstance())));
     boolean isDiskFull = !retainedUuids.isEmpty() && hasFullDisk(state);
+    boolean hasVoidableDeletion = false;
     for (long uuid : retainedUuids) {
       IndexInfo index = transaction.getIndex(uuid);
       RetainedDeletion deletion = index.getRetainedDeletion();
+      boolean isVoidable =
+          !deletion.getIsForUploadOnly()
+              && mayBeVoided(transaction, index)
+              && !hasTimedOut(transaction, index);
+      hasVoidableDeletion |= isVoidable;
       if (DeletedSnapshot.awaitsUpload(state, uuid)
           && (!isDiskFull
               || transaction.getRunningMillis() - deletion.getRunningMillis()
                   < FULL_DISK_UPLOAD_MILLIS)) {
         continue;
       }
-      if (deletion.getIsForUploadOnly()
-          || !mayBeVoided(transaction, index)
-          || hasTimedOut(transaction, index)
-          || isDiskFull) {
+      if (!isVoidable || isDiskFull) {
         transaction.removeIndex(index);
       }
+    }
+    if (!hasVoidableDeletion) {
+      markDeletionsFinal(transaction);
+    }
+  }
+
+  /**
+   * Returns whether {@code leader} tells {@code follower} that no member can void the deletion of
+   * an index that it does not list.
+   */
+  public static boolean areDeletionsFinal(ClusterInfo leader, String follower) {
+    return !Capability.RETAINED_TAILS.isActive(leader)
+        || leader.getCatalog().getHasLimitedScope()
+        || listPossibleSuccessors(leader).isEmpty()
+        || (leader.getCatalog().getFinalDeletionsEpoch() == leader.getEpoch()
+            && leader.getFailover().getUnadoptedClustersList().stream()
+                .allMatch(
+                    member -> member.equals(follower) || MemberReports.isExcluded(leader, member)));
+  }
+
+  /**
+   * Removes the followed {@code index}, which {@code leader} has deleted, or retains it if it may
+   * have a tail. The caller updates its stream and its target.
+   */
+  public static void mirrorDeletion(Transaction transaction, IndexInfo index, ClusterInfo leader) {
+    boolean isPrefixOfLeader =
+        index.getFollow().getListedEpoch() == leader.getEpoch()
+            && (FrozenLogs.isFrozen(index)
+                || transaction.listShards(index).stream()
+                    .allMatch(shard -> shard.getImportedEpoch() == leader.getEpoch()));
+    if (isPrefixOfLeader || areDeletionsFinal(leader, transaction.getCluster().getName())) {
+      transaction.removeIndex(index);
+      return;
+    }
+    Optional<IndexOrigin> tombstone = PendingDeletions.findTombstone(transaction.getState(), index);
+    IndexOrigin origin =
+        tombstone
+            .or(() -> CatalogMarks.findLastChange(leader))
+            .orElse(CatalogMarks.getBranchStart(leader));
+    retainIndex(
+        transaction,
+        index.getUuid(),
+        createDeletion(transaction, origin).setIsExpiry(tombstone.isEmpty()).build());
+  }
+
+  /** Deletes {@code index}, whose {@link PendingDeletions merged deletion} stands so far. */
+  static void applyMergedDeletion(Transaction transaction, IndexInfo index) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (Capability.RETAINED_TAILS.isActive(cluster) && !listPossibleSuccessors(cluster).isEmpty()) {
+      retainWithMergedIndices(
+          transaction,
+          index,
+          createDeletion(transaction, index.getPendingDeletion().getOrigin()).build());
+    } else {
+      Indices.remove(transaction, index);
     }
   }
 
@@ -95,18 +157,13 @@ public final class RetainedDeletions {
       Indices.remove(transaction, index);
       return;
     }
-    RunningClock.storeTime(transaction);
-    RetainedDeletion deletion =
-        RetainedDeletion.newBuilder()
-            .setOrigin(transaction.createOrigin())
-            .setRunningMillis(transaction.getRunningMillis())
+    retainWithMergedIndices(
+        transaction,
+        index,
+        createDeletion(transaction, transaction.createOrigin())
             .setIsExpiry(isExpiry)
             .setIsForUploadOnly(!mayHoldTail)
-            .build();
-    retainIndex(transaction, index.getUuid(), deletion);
-    index.getMergedUuidsList().forEach(uuid -> retainIndex(transaction, uuid, deletion));
-    Aliases.removeDeletedTarget(transaction, index.getName());
-    Streams.pruneIndices(transaction, index.getStream());
+            .build());
   }
 
   public static void releaseAll(Transaction transaction) {
@@ -179,6 +236,48 @@ public final class RetainedDeletions {
     return reported.apply(delta.build());
   }
 
+  private static RetainedDeletion.Builder createDeletion(
+      Transaction transaction, IndexOrigin origin) {
+    RunningClock.storeTime(transaction);
+    return RetainedDeletion.newBuilder()
+        .setOrigin(origin)
+        .setRunningMillis(transaction.getRunningMillis());
+  }
+
+  private static void retainWithMergedIndices(
+      Transaction transaction, IndexInfo index, RetainedDeletion deletion) {
+    retainIndex(transaction, index.getUuid(), deletion);
+    index.getMergedUuidsList().forEach(uuid -> retainIndex(transaction, uuid, deletion));
+    if (ClusterState.isVisible(index)) {
+      Aliases.removeDeletedTarget(transaction, index.getName());
+    }
+    Streams.pruneIndices(transaction, index.getStream());
+    if (!deletion.getIsForUploadOnly()) {
+      transaction.updateCluster(cluster -> cluster.getCatalogBuilder().clearFinalDeletionsEpoch());
+    }
+  }
+
+  /**
+   * The leader has no entry of a deleted index that it never had, or has removed as a follower. A
+   * member that has mirrored any change of the current branch knows of those deletions.
+   */
+  private static void markDeletionsFinal(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (!Leadership.isLeader(cluster)
+        || !Capability.RETAINED_TAILS.isActive(cluster)
+        || cluster.getCatalog().getFinalDeletionsEpoch() == cluster.getEpoch()
+        || listPossibleSuccessors(cluster).isEmpty()) {
+      return;
+    }
+    if (CatalogMarks.findLastChange(cluster).isEmpty() && !transaction.isCatalogBlocked()) {
+      CatalogMarks.createOrigin(transaction);
+    }
+    if (isMirrored(transaction, getFirstChange(cluster), /* acceptsMajority= */ true)) {
+      transaction.updateCluster(
+          updated -> updated.getCatalogBuilder().setFinalDeletionsEpoch(cluster.getEpoch()));
+    }
+  }
+
   /** A retained index stands alone: it is in no stream and in no merge. */
   private static void retainIndex(Transaction transaction, long uuid, RetainedDeletion deletion) {
     IndexInfo index = transaction.getIndex(uuid);
@@ -194,7 +293,8 @@ public final class RetainedDeletions {
             .build());
     transaction
         .listShards(index)
-        .forEach(shard -> transaction.putShard(shard.toBuilder().clearTailSources()));
+        .forEach(
+            shard -> transaction.putShard(shard.toBuilder().clearTailSources().clearUpstream()));
     transaction.recordDeletion(index);
   }
 
@@ -238,15 +338,26 @@ public final class RetainedDeletions {
     IndexOrigin awaited =
         CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), deletion.getOrigin())
             ? deletion.getOrigin()
-            : CatalogMarks.getBranchStart(cluster).toBuilder().setVersion(1).build();
+            : getFirstChange(cluster);
+    return !isMirrored(transaction, awaited, /* acceptsMajority= */ !deletion.getIsExpiry());
+  }
+
+  private static IndexOrigin getFirstChange(ClusterInfo leader) {
+    return CatalogMarks.getBranchStart(leader).toBuilder().setVersion(1).build();
+  }
+
+  /** Returns whether every possible successor will know {@code awaited} before its first write. */
+  private static boolean isMirrored(
+      Transaction transaction, IndexOrigin awaited, boolean acceptsMajority) {
+    ClusterInfo cluster = transaction.getCluster();
     long holderCount =
         Members.listGrantors(cluster).stream()
             .filter(member -> transaction.isMirroredBy(member, awaited))
             .count();
     boolean isHeldByMajority =
         Leadership.hasGroup(cluster) && holderCount >= cluster.getFailover().getGroupCount() / 2;
-    return (deletion.getIsExpiry() || !isHeldByMajority)
-        && !listPossibleSuccessors(cluster).stream()
+    return (acceptsMajority && isHeldByMajority)
+        || listPossibleSuccessors(cluster).stream()
             .allMatch(member -> transaction.isMirroredBy(member, awaited));
   }
 

@@ -38,7 +38,7 @@ class RetainedDeletionsOnFollowerTest extends TwoClusterTestCase {
   }
 
   @Test
-  void copiesStayUntilTheLeaderHasMergedTheThirdCatalog() {
+  void copiesStayUntilTheThirdClusterHasMirroredTheDeletion() {
     assertThat(home.getState().listDeletedIndices())
         .extracting(IndexInfo::getUuid)
         .containsExactly(uuid);
@@ -50,6 +50,9 @@ class RetainedDeletionsOnFollowerTest extends TwoClusterTestCase {
         .doesNotContain("east");
     home.update(
         transaction -> CatalogMirror.apply(transaction, west.exportCatalog(knownVersion, "home")));
+    assertThat(home.getState().indices()).containsKey(uuid);
+
+    exchangeCatalogs(west, home, east);
 
     assertThat(home.getState().indices()).doesNotContainKey(uuid);
   }

@@ -117,6 +117,7 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     home.report(
         home.getShard("orders"), ShardReport.newBuilder().setWrittenAfterDeletion(isWritten));
     home.update(PendingDeletions::deleteChecked);
+    exchangeCatalogs(home, east);
 
     assertThat(home.getState().indices().containsKey(uuid)).isEqualTo(isWritten);
   }
@@ -146,6 +147,8 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     east.report(east.getShard("orders"), ShardReport.newBuilder().setWrittenAfterDeletion(false));
     east.update(PendingDeletions::deleteChecked);
 
+    assertThat(east.getState().findIndex(uuid)).isNull();
+    exchangeCatalogs(east, home);
     assertThat(east.getState().indices()).doesNotContainKey(uuid);
   }
 
