@@ -141,7 +141,8 @@ public final class TimeRanges {
     return offsetMillis > 0 ? FUTURE_GAP_WEIGHT * magnitude : -magnitude;
   }
 
-  private static long saturateMillis(long millis) {
+  /** Returns the value by which a summary represents {@code millis}. */
+  public static long saturateMillis(long millis) {
     return Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS);
   }
 

@@ -214,6 +214,7 @@ public final class Node implements Closeable {
             new SearchModule(
                 config.nodeName(), config.zone(), transport, metadata, shards, budgets, executors));
     admin.attachSearchContexts(search::getPinnedHistoryStarts);
+    search.getMetrics().registerCounters(monitor::addCounter);
     search.registerRoutes(router);
     search.registerDeleteByQuery(router, writes.getForwarder());
 

@@ -38,6 +38,7 @@ public final class ScriptedMetadata implements MetadataService {
               ? CompletableFuture.completedFuture(CommandResult.getDefaultInstance())
               : CompletableFuture.failedFuture(ConvoyException.illegalArgument("refused"));
   private volatile boolean hasCatalogLease = true;
+  private volatile boolean hasLostControllers;
   private final AtomicInteger synchronizationCount = new AtomicInteger();
 
   public ScriptedMetadata(String... nodeNames) {
@@ -91,6 +92,17 @@ public final class ScriptedMetadata implements MetadataService {
 
   public void setCatalogLease(boolean isHeld) {
     hasCatalogLease = isHeld;
+  }
+
+  /** Ends the catalog lease, as if for longer than an election explains. */
+  public void loseControllers() {
+    hasCatalogLease = false;
+    hasLostControllers = true;
+  }
+
+  @Override
+  public boolean hasLostControllers() {
+    return hasLostControllers;
   }
 
   public int getSynchronizationCount() {

@@ -1,11 +1,10 @@
 package dev.convoy.index.directory;
 
 import dev.convoy.model.ShardId;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What one lookup in the {@link TermDirectory} says about each shard of the node. Thread-safe. */
@@ -83,38 +82,41 @@ public final class TermMatches {
     return count;
   }
 
-  boolean covers(long lastSequence, Set<String> uncoveredFields) {
-    return lastSequence <= view.lastSequence() && !isUncovered(uncoveredFields);
+  /** Returns whether the lookup read the runs of all summaries up to {@code sequence}. */
+  boolean coversSequence(long sequence) {
+    return sequence <= view.lastSequence();
+  }
+
+  /** The lookup does not cover a summary that has one of these among its uncovered fields. */
+  List<String> getUncoveredKeys() {
+    return uncoveredKeys;
   }
 
   private boolean isUncovered(Set<String> uncoveredFields) {
     return !Collections.disjoint(uncoveredFields, uncoveredKeys);
   }
 
-  /** Returns the matches among the covered summaries that have one of {@code ascendingKeys}. */
-  List<Match> listMatches(long[] ascendingKeys) {
-    var matches = new ArrayList<Match>();
+  /** Passes at least the matching summaries with keys in the inclusive range, with their counts. */
+  void forEachMatch(long minKey, long maxKey, ObjIntConsumer<ShardSummary> consumer) {
     for (ShardId shardId : namedShards) {
       ShardSummary summary = coverage.findSummary(shardId);
-      if (summary != null && Arrays.binarySearch(ascendingKeys, summary.key()) >= 0) {
-        matches.add(new Match(summary, UNKNOWN));
+      if (summary != null) {
+        consumer.accept(summary, UNKNOWN);
       }
     }
-    for (int run = 0; run < postingsByRun.size() && ascendingKeys.length > 0; run++) {
-      for (int index = findFirstPosting(run, ascendingKeys[0]);
+    for (int run = 0; run < postingsByRun.size(); run++) {
+      for (int index = findFirstPosting(run, minKey);
           index < postingsByRun.get(run).size();
           index++) {
         ShardSummary summary = getSummary(run, index);
-        if (summary.key() > ascendingKeys[ascendingKeys.length - 1]) {
+        if (summary.key() > maxKey) {
           break;
         }
-        if (Arrays.binarySearch(ascendingKeys, summary.key()) >= 0
-            && (namedShards.isEmpty() || !namedShards.contains(summary.shardId()))) {
-          matches.add(new Match(summary, getPostingCount(run, index)));
+        if (namedShards.isEmpty() || !namedShards.contains(summary.shardId())) {
+          consumer.accept(summary, getPostingCount(run, index));
         }
       }
     }
-    return matches;
   }
 
   /** Returns the index of the first posting of {@code run} whose key is at least {@code minKey}. */

@@ -18,9 +18,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A clause that every match of a query satisfies, looked up in the node's {@link TermDirectory}. It
- * is read from the JSON, because compiling the query for each mapping would cost more than the
- * lookup. An invalid query fails when a shard compiles it.
+ * A {@link RequiredClause}, looked up in the node's {@link TermDirectory}.
  *
  * @param isWholeQuery whether the clause matches exactly the query's documents
  */
@@ -38,8 +36,10 @@ public record TermLookup(String field, TermMatches matches, boolean isWholeQuery
   public static @Nullable TermLookup lookUpQuery(
       SearchRequest request, TermDirectory directory, SearchBudget budget) {
     var clauses = new ArrayList<Clause>();
-    if (!request.aggregations().readsUnmatchedDocuments()) {
-      collectClauses(request.query(), true, clauses);
+    for (RequiredClause clause : RequiredClause.listClauses(request)) {
+      if (clauses.size() < MAX_CLAUSE_COUNT) {
+        addIfExact(clause, clauses);
+      }
     }
     TermLookup best = null;
     for (Clause clause : clauses) {
@@ -66,30 +66,17 @@ public record TermLookup(String field, TermMatches matches, boolean isWholeQuery
         || (mapped.isVerbatim() && !mapped.isAlias() && mapped.type() != FieldType.UNSIGNED_LONG);
   }
 
-  private static void collectClauses(JsonNode query, boolean isWholeQuery, List<Clause> clauses) {
-    if (!query.isObject() || query.size() != 1 || clauses.size() == MAX_CLAUSE_COUNT) {
-      return;
-    }
-    Map.Entry<String, JsonNode> entry = query.properties().iterator().next();
-    JsonNode body = entry.getValue();
-    switch (entry.getKey()) {
-      case "constant_score" -> collectClauses(body.path("filter"), isWholeQuery, clauses);
-      case "bool" -> {
-        var required = new ArrayList<>(Options.toList(body.path("filter")));
-        required.addAll(Options.toList(body.path("must")));
-        boolean hasOneClause =
-            required.size() == 1
-                && !body.has("minimum_should_match")
-                && Options.toList(body.path("must_not")).isEmpty();
-        required.forEach(clause -> collectClauses(clause, isWholeQuery && hasOneClause, clauses));
-      }
+  private static void addIfExact(RequiredClause clause, List<Clause> clauses) {
+    JsonNode body = clause.body();
+    boolean isWholeQuery = clause.isWholeQuery();
+    switch (clause.type()) {
       case "ids" ->
           addClause(ColumnSet.ID_FIELD, Options.toList(body.path("values")), isWholeQuery, clauses);
       case "term", "terms", "match", "match_phrase" -> {
         if (body.isObject() && body.size() == 1) {
           Map.Entry<String, JsonNode> field = body.properties().iterator().next();
           addClause(
-              field.getKey(), listValues(entry.getKey(), field.getValue()), isWholeQuery, clauses);
+              field.getKey(), listValues(clause.type(), field.getValue()), isWholeQuery, clauses);
         }
       }
       default -> {}

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * answering. Thread-safe once the last member has been added.
  */
 public final class IdleWatch {
+  /** The group of a copy that must be checked individually. */
+  public static final int NO_GROUP = -1;
+
   private final AtomicLong changeCount;
   private final long initialChangeCount;
   private final List<LongSupplier> groups = new ArrayList<>(1);
@@ -35,13 +38,13 @@ public final class IdleWatch {
     this.initialChangeCount = changeCount.get();
   }
 
-  /** Returns false if {@code member} must be checked individually. */
-  public boolean tryAddMember(Member member) {
+  /** Returns the index of the group of {@code member}, or {@link #NO_GROUP}. */
+  public int addMember(Member member) {
     LongSupplier group = member.watchIdleState(changeCount);
     if (group != null && !groups.contains(group)) {
       groups.add(group);
     }
-    return group != null;
+    return group == null ? NO_GROUP : groups.indexOf(group);
   }
 
   /** Returns whether no member has changed since it was added. */
@@ -50,14 +53,11 @@ public final class IdleWatch {
   }
 
   /**
-   * Returns a time such that each member had applied all writes acknowledged before it when the
-   * member was added, or {@link CopyStatus#NEVER} if one has changed.
+   * Returns a time such that each member of a group had applied all writes acknowledged before it
+   * when the member was added, or {@link CopyStatus#NEVER} if a member of any group has changed.
    */
-  public long getFreshAtNanos(long nowNanos) {
-    long freshAtNanos = nowNanos;
-    for (LongSupplier group : groups) {
-      freshAtNanos = Math.min(freshAtNanos, group.getAsLong());
-    }
+  public long getFreshAtNanos(int groupIndex) {
+    long freshAtNanos = groups.get(groupIndex).getAsLong();
     // This order matters: a group advances again after a member has left it.
     return isValid() ? freshAtNanos : CopyStatus.NEVER;
   }

@@ -10,18 +10,19 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class IdleWatchTest {
-  private static final long NOW_NANOS = 1_000;
-
   private final AtomicLong changeCount = new AtomicLong();
   private final IdleGroup group = createGroup(10);
 
   @Test
-  void freshnessFollowsTheOldestGroup() {
-    IdleGroup otherGroup = createGroup(20);
-    IdleWatch watch = watchCopies(createIdleCopy(group), createIdleCopy(otherGroup));
-    assertThat(watch.getFreshAtNanos(NOW_NANOS)).isEqualTo(10);
+  void freshnessFollowsEachGroup() {
+    var watch = new IdleWatch(changeCount);
+    assertThat(List.of(group, createGroup(20), group))
+        .map(joined -> watch.addMember(createIdleCopy(joined)::watchIdleState))
+        .containsExactly(0, 1, 0);
+    assertThat(watch.getFreshAtNanos(0)).isEqualTo(10);
     group.recordFreshness(30);
-    assertThat(watch.getFreshAtNanos(NOW_NANOS)).isEqualTo(20);
+    assertThat(watch.getFreshAtNanos(0)).isEqualTo(30);
+    assertThat(watch.getFreshAtNanos(1)).isEqualTo(20);
   }
 
   @Test
@@ -36,8 +37,9 @@ class IdleWatchTest {
       CopyStatus status = createIdleCopy(group);
       IdleWatch watch = watchCopies(createIdleCopy(group), status);
       change.accept(status);
-      assertThat(watch.getFreshAtNanos(NOW_NANOS)).isEqualTo(CopyStatus.NEVER);
-      assertThat(new IdleWatch(changeCount).tryAddMember(status::watchIdleState)).isFalse();
+      assertThat(watch.getFreshAtNanos(0)).isEqualTo(CopyStatus.NEVER);
+      assertThat(new IdleWatch(changeCount).addMember(status::watchIdleState))
+          .isEqualTo(IdleWatch.NO_GROUP);
     }
   }
 
@@ -57,7 +59,7 @@ class IdleWatchTest {
   void watchWithAnotherCounterEndsTheEarlierOne() {
     CopyStatus status = createIdleCopy(group);
     IdleWatch watch = watchCopies(status);
-    assertThat(new IdleWatch(new AtomicLong()).tryAddMember(status::watchIdleState)).isTrue();
+    assertThat(new IdleWatch(new AtomicLong()).addMember(status::watchIdleState)).isZero();
     assertThat(watch.isValid()).isFalse();
   }
 
@@ -74,7 +76,7 @@ class IdleWatchTest {
 
   private IdleWatch watchCopies(CopyStatus... copies) {
     var watch = new IdleWatch(changeCount);
-    assertThat(copies).allMatch(status -> watch.tryAddMember(status::watchIdleState));
+    assertThat(copies).allMatch(status -> watch.addMember(status::watchIdleState) >= 0);
     return watch;
   }
 

@@ -6,6 +6,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.NodeInfo;
@@ -82,6 +83,7 @@ public final class WriteRefresher {
     return metadata
         .synchronizeState()
         .thenCompose(_ -> copyRefresher.apply(token))
+        .thenCompose(reports -> announceUnfrozenGenerations(token, before).thenApply(_ -> reports))
         .thenCompose(
             reports ->
                 isComplete(token, reports, before, metadata.getState())
@@ -93,6 +95,21 @@ public final class WriteRefresher {
                                     ? CompletableFuture.completedFuture(reports)
                                     : retryRefresh(token, deadlineNanos))
                     : retryRefresh(token, deadlineNanos));
+  }
+
+  /**
+   * A search skips a frozen generation by its catalog entry. A leader unfreezes it before the
+   * write, but a follower may do so during the attempt, after the first barrier.
+   */
+  private CompletableFuture<?> announceUnfrozenGenerations(
+      CheckpointToken token, ClusterState before) {
+    return Capability.FROZEN_GENERATIONS.isActive(metadata.getState().cluster())
+            && token.committedEnds().keySet().stream()
+                .map(shardId -> before.findIndex(shardId.indexUuid()))
+                .anyMatch(
+                    index -> index != null && index.hasFollow() && !index.getStream().isEmpty())
+        ? metadata.synchronizeState()
+        : CompletableFuture.completedFuture(token);
   }
 
   private CompletableFuture<List<CopyReport>> retryRefresh(

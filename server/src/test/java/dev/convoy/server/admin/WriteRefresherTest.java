@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.ScriptedMetadata;
@@ -52,6 +54,21 @@ class WriteRefresherTest {
   @Test
   void everyNodeLearnsThePlacementBeforeEachAttempt() {
     refresh(SERVING);
+    refresh(SERVING);
+    assertThat(metadata.getSynchronizationCount()).isEqualTo(2);
+  }
+
+  @Test
+  void everyNodeOfAFollowerLearnsThatTheWriteHasUnfrozenAGeneration() {
+    metadata.addIndex(1, "events-1", "events", "a");
+    ClusterState state = metadata.getState();
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .setCluster(
+                state.cluster().toBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber()))
+            .addIndices(
+                state.indices().get(1L).toBuilder().setFollow(FollowInfo.getDefaultInstance())));
+    duringAttempt = () -> assertThat(metadata.getSynchronizationCount()).isOne();
     refresh(SERVING);
     assertThat(metadata.getSynchronizationCount()).isEqualTo(2);
   }

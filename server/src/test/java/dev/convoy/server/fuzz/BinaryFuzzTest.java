@@ -15,7 +15,14 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.Json;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.server.read.coordinator.ShardSetCodec;
+import dev.convoy.server.read.local.MappingRead;
+import dev.convoy.server.read.local.NodeRequest;
+import dev.convoy.server.read.local.ReadOutcome;
+import dev.convoy.server.read.local.ShardList;
+import dev.convoy.server.read.local.ShardSet;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -91,6 +98,30 @@ final class BinaryFuzzTest {
             }
           });
     }
+    fuzzer.assertNoFaults();
+  }
+
+  @Test
+  void shardSetsAndTheirFailuresFailCleanly() {
+    var list = new ShardList(List.of(new ShardId(1, 0), new ShardId(2, 0)), List.of());
+    List<ShardSet> sets = List.of(list.selectAll());
+    List<byte[]> seeds = new ArrayList<>();
+    for (boolean includesShards : List.of(false, true)) {
+      var output = new ByteWriter(1);
+      ShardSetCodec.writeSets(output, sets, includesShards, true);
+      seeds.add(output.toByteArray());
+    }
+    var codec = new ShardSetCodec(_ -> list);
+    fuzzer.runDecoder(seeds, 3_000, bytes -> codec.readSets(new ByteReader(bytes), true));
+    var request = new NodeRequest<>(new MappingRead(), List.of(), sets, null, false);
+    var outcome = new ByteWriter(1);
+    request
+        .failAllShards(ConvoyException.shardUnavailable("down"), _ -> true)
+        .writeTo(outcome, request.read());
+    fuzzer.runDecoder(
+        List.of(outcome.toByteArray()),
+        3_000,
+        bytes -> ReadOutcome.readFrom(new ByteReader(bytes), request).expandSets());
     fuzzer.assertNoFaults();
   }
 

@@ -17,10 +17,12 @@ import dev.convoy.server.read.coordinator.RemoteReader;
 import dev.convoy.server.read.coordinator.SearchPlanner;
 import dev.convoy.server.read.coordinator.SearchService;
 import dev.convoy.server.read.coordinator.ShardSetCodec;
+import dev.convoy.server.read.local.CopyAdmission;
 import dev.convoy.server.read.local.GetRead;
 import dev.convoy.server.read.local.LocalReader;
 import dev.convoy.server.read.local.PinnedSnapshots;
 import dev.convoy.server.read.local.ReadExecutor;
+import dev.convoy.server.read.local.ReadMetrics;
 import dev.convoy.server.read.local.SearchRead;
 import dev.convoy.server.read.local.ShardPrefetcher;
 import dev.convoy.server.read.local.SlowStart;
@@ -64,7 +66,18 @@ public final class SearchModule implements Closeable {
     var changes = new StreamChanges();
     metadata.addListener(changes);
     var localReader =
-        new LocalReader(nodeName, metadata, shards, changes, pins, executor, prefetcher, slowStart);
+        new LocalReader(
+            nodeName,
+            metadata,
+            shards,
+            changes,
+            pins,
+            executor,
+            prefetcher,
+            slowStart,
+            new CopyAdmission(nodeName),
+            executor.getMetrics());
+    var planner = new SearchPlanner(changes, executor.getMetrics());
     var remoteReader =
         new RemoteReader(
             transport,
@@ -72,7 +85,7 @@ public final class SearchModule implements Closeable {
             executor,
             new RemoteCancellation(transport, executor),
             new ReadProgress(transport),
-            new ShardSetCodec());
+            new ShardSetCodec(uuid -> planner.findShardList(metadata.getState(), uuid)));
     var dispatcher =
         new ReadDispatcher(
             new CopySelector(nodeName, zone, executor::isBacklogged),
@@ -80,7 +93,7 @@ public final class SearchModule implements Closeable {
             remoteReader,
             executor);
     coordinator = new ReadCoordinator(metadata, dispatcher, executor);
-    searches = new SearchService(coordinator, new SearchPlanner(zone, changes));
+    searches = new SearchService(coordinator, planner);
     pointsInTime = new PointInTimeService(coordinator, remoteReader);
     scrolls = new ScrollService(searches, pointsInTime);
     remoteReader.registerRead(
@@ -95,6 +108,10 @@ public final class SearchModule implements Closeable {
   /** Returns, by shard, the lowest history start of this node's scrolls and points in time. */
   public Map<ShardId, Long> getPinnedHistoryStarts() {
     return pins.getMinHistoryStarts();
+  }
+
+  public ReadMetrics getMetrics() {
+    return executor.getMetrics();
   }
 
   /** Adds every endpoint that only reads. */

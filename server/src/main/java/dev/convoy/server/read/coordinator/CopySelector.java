@@ -2,20 +2,29 @@ package dev.convoy.server.read.coordinator;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.server.read.local.Preference;
+import dev.convoy.server.read.local.ShardList;
 import dev.convoy.server.read.local.ShardSet;
 import dev.convoy.server.read.local.ShardTarget;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +55,17 @@ public final class CopySelector {
   private final Cache<CopyKey, Boolean> unavailableCopies =
       Caffeine.newBuilder().expireAfterWrite(UNAVAILABLE_DURATION).build();
 
+  private final Cache<SetKey, BitSet> unavailablePositions =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfter(Expiry.<SetKey, BitSet>creating((_, _) -> UNAVAILABLE_DURATION))
+          .build();
+
   private record CopyKey(ShardId shardId, String node) {}
+
+  private record SetKey(long listId, String node) {}
+
+  private record Candidate(long rank, String node, BitSet positions) {}
 
   public CopySelector(String nodeName, String zone, BooleanSupplier isBacklogged) {
     this.isBacklogged = isBacklogged;
@@ -70,13 +89,13 @@ public final class CopySelector {
     for (String name : candidates) {
       NodeInfo node = state.nodes().get(name);
       if (node != null && !excludedNodes.contains(name)) {
-        int tiebreak = BitMixer.mix32(name.hashCode() ^ preference.seed());
-        int penalty = computePenalty(node, placement, preference);
+        int penalty =
+            computeRolePenalty(
+                placement.getLearnersList().contains(name),
+                placement.getSearchReplicasList().contains(name),
+                excludedNodes);
         penalty += isUnavailable(target.shardId(), name) ? UNAVAILABLE_PENALTY : 0;
-        if (!excludedNodes.isEmpty() && placement.getSearchReplicasList().contains(name)) {
-          penalty += FAILOVER_TO_REPLICA_PENALTY;
-        }
-        long rank = ((long) penalty << Integer.SIZE) + tiebreak;
+        long rank = addPenalty(rankNode(node, preference), penalty);
         if (rank < bestRank) {
           bestRank = rank;
           bestNode = name;
@@ -87,29 +106,68 @@ public final class CopySelector {
   }
 
   /**
-   * Returns the node for all shards of {@code set}, or null if they need different nodes.
+   * Divides {@code sets} among the nodes that {@link #selectNode} would select for their shards, at
+   * a cost per node and not per shard. {@code preference} must have a node filter.
    *
-   * @param nodesByHolders caches the results of calls whose other arguments are equal
+   * @return the shards that no node outside {@code excludedNodes} holds
    */
-  @Nullable String selectNode(
+  List<ShardSet> assignSets(
       ClusterState state,
-      ShardSet set,
+      List<ShardSet> sets,
       Preference preference,
       Set<String> excludedNodes,
-      Map<Set<String>, String> nodesByHolders) {
-    // Any other preference promises particular copies.
-    if (!preference.prefersLocalCopy() && (!set.isUniform || preference.selectsPrimary())) {
-      return null;
-    }
-    String node = nodesByHolders.get(set.holders);
-    if (node == null || isUnavailable(set.targets.getFirst().shardId(), node)) {
-      node = selectNode(state, set.targets.getFirst(), preference, excludedNodes);
-      if (node == null || !set.holders.contains(node)) {
-        return null;
+      BiConsumer<String, ShardSet> assignment) {
+    Predicate<String> nodeFilter = Objects.requireNonNull(preference.nodeFilter());
+    Map<String, Long> nodeRanks = new HashMap<>();
+    Function<String, Long> ranker =
+        name -> {
+          NodeInfo node = state.nodes().get(name);
+          return node == null || excludedNodes.contains(name) || !nodeFilter.test(name)
+              ? Long.MAX_VALUE
+              : rankNode(node, preference);
+        };
+    List<ShardSet> unassigned = new ArrayList<>(0);
+    for (ShardSet set : sets) {
+      List<Candidate> candidates = new ArrayList<>();
+      for (ShardList.Holder holder : set.list().holders) {
+        long nodeRank =
+            holder.positions().intersects(set.positions())
+                ? nodeRanks.computeIfAbsent(holder.node(), ranker)
+                : Long.MAX_VALUE;
+        if (nodeRank != Long.MAX_VALUE) {
+          int penalty =
+              computeRolePenalty(holder.isLearner(), holder.isSearchReplica(), excludedNodes);
+          addCandidates(set.list(), holder, addPenalty(nodeRank, penalty), candidates);
+        }
       }
-      nodesByHolders.putIfAbsent(set.holders, node);
+      candidates.sort((left, right) -> Long.compare(left.rank, right.rank));
+      ShardSet remaining = set;
+      for (Candidate candidate : candidates) {
+        if (candidate.positions.intersects(remaining.positions())) {
+          assignment.accept(candidate.node, remaining.retainPositions(candidate.positions));
+          remaining = remaining.removePositions(candidate.positions);
+        }
+      }
+      if (!remaining.isEmpty()) {
+        unassigned.add(remaining);
+      }
     }
-    return node;
+    return unassigned;
+  }
+
+  private void addCandidates(
+      ShardList list, ShardList.Holder holder, long rank, List<Candidate> candidates) {
+    BitSet available = holder.positions();
+    BitSet unavailable =
+        unavailablePositions.estimatedSize() == 0
+            ? null
+            : unavailablePositions.getIfPresent(new SetKey(list.id, holder.node()));
+    if (unavailable != null) {
+      candidates.add(
+          new Candidate(addPenalty(rank, UNAVAILABLE_PENALTY), holder.node(), available));
+      available = new ShardSet(list, available).removePositions(unavailable).positions();
+    }
+    candidates.add(new Candidate(rank, holder.node(), available));
   }
 
   /** Returns whether a read on {@code node} would probably have to wait. */
@@ -133,19 +191,41 @@ public final class CopySelector {
     }
   }
 
+  /** Like {@link #recordUnavailableCopy}. Shards that fail within the period do not prolong it. */
+  void recordUnavailableCopies(ShardSet set, String node) {
+    if (!node.equals(nodeName)) {
+      unavailablePositions
+          .asMap()
+          .merge(
+              new SetKey(set.list().id, node),
+              set.positions(),
+              (recorded, _) -> set.addPositions(recorded).positions());
+    }
+  }
+
   private boolean isUnavailable(ShardId shardId, String node) {
     return unavailableCopies.estimatedSize() > 0
         && unavailableCopies.getIfPresent(new CopyKey(shardId, node)) != null;
   }
 
-  private int computePenalty(NodeInfo node, ShardPlacement placement, Preference preference) {
+  private static int computeRolePenalty(
+      boolean isLearner, boolean isSearchReplica, Set<String> excludedNodes) {
+    return (isLearner ? LEARNER_PENALTY : 0)
+        + (isSearchReplica && !excludedNodes.isEmpty() ? FAILOVER_TO_REPLICA_PENALTY : 0);
+  }
+
+  private static long addPenalty(long rank, int penalty) {
+    return rank + ((long) penalty << Integer.SIZE);
+  }
+
+  /** The lowest rank is the best. */
+  private long rankNode(NodeInfo node, Preference preference) {
     int penalty = node.getAlive() ? 0 : NOT_ALIVE_PENALTY;
     penalty += isOverdue(node.getName()) ? OVERDUE_PENALTY : 0;
-    penalty += placement.getLearnersList().contains(node.getName()) ? LEARNER_PENALTY : 0;
     if (preference.prefersNearby()) {
       penalty += node.getZone().equals(zone) ? 0 : OTHER_ZONE_PENALTY;
       penalty += node.getName().equals(nodeName) ? 0 : OTHER_NODE_PENALTY;
     }
-    return penalty;
+    return addPenalty(BitMixer.mix32(node.getName().hashCode() ^ preference.seed()), penalty);
   }
 }

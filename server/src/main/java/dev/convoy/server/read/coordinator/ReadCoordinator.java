@@ -6,7 +6,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
@@ -19,6 +18,7 @@ import dev.convoy.server.metadata.client.CatalogBarrier;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.read.local.NodeRequest;
 import dev.convoy.server.read.local.ReadExecutor;
+import dev.convoy.server.read.local.ReadMetrics;
 import dev.convoy.server.read.local.ReadOutcome;
 import dev.convoy.server.read.local.ReadRequirements;
 import dev.convoy.server.read.local.ShardFailure;
@@ -49,10 +49,18 @@ public record ReadCoordinator(
   private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** An operation and the shards that it reads, in the order in which a node should read them. */
-  public record Plan<R>(ShardRead<R> read, Collection<ShardId> shardIds, List<ShardSet> sets) {
+  /**
+   * An operation and the shards that it reads, in the order in which a node should read them.
+   *
+   * @param excludedShardCount the target's further shards, which the catalog shows to have no match
+   */
+  public record Plan<R>(
+      ShardRead<R> read,
+      Collection<ShardId> shardIds,
+      List<ShardSet> sets,
+      int excludedShardCount) {
     public Plan(ShardRead<R> read, Collection<ShardId> shardIds) {
-      this(read, shardIds, List.of());
+      this(read, shardIds, List.of(), 0);
     }
 
     /** Reads every shard of {@code indices}, the last index first. */
@@ -79,14 +87,14 @@ public record ReadCoordinator(
           names.add(ClusterState.getAccessName(index));
         }
       }
-      sets.forEach(set -> names.add(set.findStream(state)));
+      sets.forEach(set -> names.add(set.list().findStream(state)));
       return names;
     }
 
     int countShards() {
-      int shardCount = shardIds.size();
+      int shardCount = shardIds.size() + excludedShardCount;
       for (ShardSet set : sets) {
-        shardCount += set.targets.size();
+        shardCount += set.countShards();
       }
       return shardCount;
     }
@@ -134,6 +142,7 @@ public record ReadCoordinator(
       SearchBudget budget,
       @Nullable WatchPeriod previousPeriod,
       boolean isFirst) {
+    executor.getMetrics().increment(ReadMetrics.Counter.ATTEMPTS);
     ReadAdmission admission = metadata.createReadAdmission();
     ClusterState state = admission.state();
     if (state.version() == 0) {
@@ -167,7 +176,7 @@ public record ReadCoordinator(
     }
     Plan<R> plan;
     try {
-      plan = expandCheckpointSets(planner.apply(state, catalog), state, options.minCheckpoint());
+      plan = separateCheckpointShards(planner.apply(state, catalog), options.minCheckpoint());
     } catch (ConvoyException error) {
       throw error.isIndexNotFound() ? new MissingTargetException(error, catalog) : error;
     }
@@ -213,7 +222,7 @@ public record ReadCoordinator(
                       plan.countShards(),
                       outcome.results(),
                       freshness,
-                      outcome.failures(),
+                      ShardFailure.expandSets(outcome.failures()),
                       budget);
               return options.minCheckpoint().isPresent()
                   ? confirmNoRemoval(options, planner, period, completed, budget, System.nanoTime())
@@ -256,29 +265,26 @@ public record ReadCoordinator(
         _ -> confirmNoRemoval(options, planner, period, completed, budget, endNanos));
   }
 
-  /** A set carries no checkpoint, so a token's rolled-over generations are sent one by one. */
-  private static <R> Plan<R> expandCheckpointSets(
-      Plan<R> plan, ClusterState state, MinCheckpoint checkpoint) {
+  /** A set carries no checkpoint, so the shards that a token names are sent one by one. */
+  private static <R> Plan<R> separateCheckpointShards(Plan<R> plan, MinCheckpoint checkpoint) {
     if (!checkpoint.isPresent() || plan.sets.isEmpty()) {
       return plan;
     }
-    Set<String> streams = new HashSet<>();
-    for (ShardId shardId : checkpoint.token().committedEnds().keySet()) {
-      IndexInfo index = IndexLookup.findIndex(state, shardId.indexUuid());
-      StreamInfo stream = index == null ? null : state.streams().get(index.getStream());
-      if (stream != null && stream.getIndexUuidsList().getLast() != shardId.indexUuid()) {
-        streams.add(stream.getName());
-      }
-    }
-    var expanded = new Plan<>(plan.read, new ArrayList<>(plan.shardIds), new ArrayList<>());
+    List<ShardId> shardIds = new ArrayList<>(plan.shardIds);
+    List<ShardSet> sets = new ArrayList<>();
     for (ShardSet set : plan.sets) {
-      if (streams.contains(set.findStream(state))) {
-        set.targets.forEach(target -> expanded.shardIds.add(target.shardId()));
-      } else {
-        expanded.sets.add(set);
+      ShardSet remaining = set;
+      for (ShardId shardId : checkpoint.token().committedEnds().keySet()) {
+        if (remaining.contains(shardId)) {
+          shardIds.add(shardId);
+          remaining = remaining.removeShard(shardId);
+        }
+      }
+      if (!remaining.isEmpty()) {
+        sets.add(remaining);
       }
     }
-    return expanded;
+    return new Plan<>(plan.read, shardIds, sets, plan.excludedShardCount);
   }
 
   private static List<ShardTarget> listTargets(

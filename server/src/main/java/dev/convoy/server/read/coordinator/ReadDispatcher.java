@@ -11,9 +11,9 @@ import dev.convoy.server.read.local.NodeRequest;
 import dev.convoy.server.read.local.PinRead;
 import dev.convoy.server.read.local.Preference;
 import dev.convoy.server.read.local.ReadExecutor;
+import dev.convoy.server.read.local.ReadMetrics.Counter;
 import dev.convoy.server.read.local.ReadOutcome;
 import dev.convoy.server.read.local.ShardFailure;
-import dev.convoy.server.read.local.ShardSet;
 import dev.convoy.server.read.local.ShardTarget;
 import dev.convoy.transport.TransportException;
 import io.netty.util.Timeout;
@@ -66,27 +66,26 @@ public record ReadDispatcher(
             && self.getAlive()
             && !selector.isOverdue(localNode);
     List<ShardTarget> targets = new ArrayList<>(request.targets());
-    Map<Set<String>, String> nodesByHolders = new HashMap<>();
-    for (ShardSet set : request.sets()) {
-      String node =
-          prefersLocal && set.holders.contains(localNode)
-              ? localNode
-              : selector.selectNode(
-                  attempt.state, set, attempt.preference, attempt.triedNodes, nodesByHolders);
-      if (node == null) {
-        targets.addAll(set.targets);
-      } else {
-        requestsByNode.computeIfAbsent(node, emptyRequest).sets().add(set);
-      }
+    if (attempt.preference.nodeFilter() == null) {
+      request.sets().forEach(set -> targets.addAll(set.listTargets()));
+    } else if (!request.sets().isEmpty()) {
+      selector
+          .assignSets(
+              attempt.state,
+              request.sets(),
+              attempt.preference,
+              attempt.triedNodes,
+              (node, set) -> requestsByNode.computeIfAbsent(node, emptyRequest).sets().add(set))
+          .forEach(set -> unassigned.add(new ShardFailure(set, createNoCopyError(), false)));
     }
+    executor.getMetrics().add(Counter.ROUTED_SHARDS, targets.size());
     for (ShardTarget target : targets) {
       String node =
           prefersLocal && !target.requiresPrimary() && localReader.hasStartedCopy(target.shardId())
               ? localNode
               : selector.selectNode(attempt.state, target, attempt.preference, attempt.triedNodes);
       if (node == null) {
-        var error = ConvoyException.shardUnavailable("no eligible node holds a copy");
-        unassigned.add(new ShardFailure(target, error, false));
+        unassigned.add(new ShardFailure(target, createNoCopyError(), false));
       } else {
         requestsByNode.computeIfAbsent(node, emptyRequest).targets().add(target);
       }
@@ -108,14 +107,20 @@ public record ReadDispatcher(
     return combined;
   }
 
+  private static ConvoyException createNoCopyError() {
+    return ConvoyException.shardUnavailable("no eligible node holds a copy");
+  }
+
   private <R> CompletableFuture<ReadOutcome<R>> readLocally(
       Attempt attempt, NodeRequest<R> request) {
+    executor.getMetrics().increment(Counter.LOCAL_REQUESTS);
     return addFailover(
         attempt, localReader.nodeName(), request, localReader.read(request, attempt.budget));
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> readRemotely(
       Attempt attempt, String node, NodeRequest<R> request) {
+    executor.getMetrics().increment(Counter.REMOTE_REQUESTS);
     NodeInfo nodeInfo = Objects.requireNonNull(attempt.state.nodes().get(node));
     // The snapshots that a losing node pins stay until the point in time is closed or expires.
     long delayNanos =
@@ -178,6 +183,7 @@ public record ReadDispatcher(
       executor.scheduleCoarsely(retry, retryDelayNanos);
       return;
     }
+    executor.getMetrics().increment(Counter.HEDGES);
     var _ =
         dispatch(attempt, request)
             .thenAccept(
@@ -194,7 +200,7 @@ public record ReadDispatcher(
   private boolean isAlternativeOverdue(Attempt attempt, NodeRequest<?> request) {
     ShardTarget target =
         request.targets().isEmpty()
-            ? request.sets().getFirst().targets.getFirst()
+            ? request.sets().getFirst().getNewestTarget()
             : request.targets().getFirst();
     String node =
         selector.selectNode(attempt.state, target, attempt.preference, attempt.triedNodes);
@@ -219,16 +225,24 @@ public record ReadDispatcher(
                   || SearchBudget.isExhaustion(outcome.failures().getFirst().error())) {
                 return CompletableFuture.completedFuture(outcome);
               }
-              // Another read may accept a copy that is too stale for this one.
-              outcome.failures().stream()
-                  .filter(failure -> !failure.error().hasCode(ErrorCode.STALE_COPY))
-                  .forEach(
-                      failure -> selector.recordUnavailableCopy(failure.target().shardId(), node));
-              List<ShardTarget> failed =
-                  outcome.failures().stream().map(ShardFailure::target).toList();
-              return dispatch(attempt.excludeNode(node), request.withShards(failed, List.of()))
-                  .thenApply(outcome::applyFailover);
+              return failOver(attempt, node, request, outcome.attachToSets(request.sets()));
             });
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> failOver(
+      Attempt attempt, String node, NodeRequest<R> request, ReadOutcome<R> outcome) {
+    executor.getMetrics().increment(Counter.FAILOVERS);
+    // Another read may accept a copy that is too stale for this one.
+    NodeRequest<R> unavailable =
+        request.withFailedShards(
+            outcome.failures().stream()
+                .filter(failure -> !failure.error().hasCode(ErrorCode.STALE_COPY))
+                .toList());
+    unavailable.targets().forEach(target -> selector.recordUnavailableCopy(target.shardId(), node));
+    unavailable.sets().forEach(set -> selector.recordUnavailableCopies(set, node));
+    NodeRequest<R> failed = request.withFailedShards(outcome.failures());
+    return dispatch(attempt.excludeNode(node), failed)
+        .thenApply(failover -> outcome.applyFailover(failover.attachToSets(failed.sets())));
   }
 
   private static <R> ReadOutcome<R> failAllTargets(
@@ -244,13 +258,8 @@ public record ReadDispatcher(
     boolean hasClosed =
         error.hasCode(ErrorCode.SHARD_UNAVAILABLE)
             || (error.hasCode(ErrorCode.SEARCH_CANCELLED) && !attempt.budget.isCancelled());
-    return ReadOutcome.ofFailures(
-        request.listAllTargets().stream()
-            .map(
-                target ->
-                    new ShardFailure(
-                        target, error, hasClosed || (isUnreachable && target.requiresPrimary())))
-            .toList());
+    return request.failAllShards(
+        error, target -> hasClosed || (isUnreachable && target.requiresPrimary()));
   }
 
   /** The context of one attempt to read some shards. */

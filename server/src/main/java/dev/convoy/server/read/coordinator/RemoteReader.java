@@ -7,7 +7,9 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.MemoryAccount;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.read.local.LocalReader;
 import dev.convoy.server.read.local.NodeRequest;
@@ -44,6 +46,9 @@ public record RemoteReader(
   /** Adds the read id and the sets. */
   private static final int CANCELLABLE_VERSION = 3;
 
+  /** A set is some positions of a list, and can fail as a whole. */
+  private static final int POSITIONS_VERSION = 4;
+
   private static final int INITIAL_BUFFER_BYTES = 1_024;
   private static final int MAX_INLINE_RESPONSE_BYTES = 64 << 10;
 
@@ -54,8 +59,7 @@ public record RemoteReader(
         (peer, payload) -> {
           ByteReader input = openRequest(action, payload);
           long receivedNanos = System.nanoTime();
-          long readId =
-              payload[0] == CANCELLABLE_VERSION ? input.readVarLong() : RemoteCancellation.NO_ID;
+          long readId = payload[0] == VERSION ? RemoteCancellation.NO_ID : input.readVarLong();
           return cancellation.serveRead(
               peer,
               readId,
@@ -112,7 +116,7 @@ public record RemoteReader(
         .thenCompose(
             payload ->
                 CompletableFuture.supplyAsync(
-                    () -> ReadOutcome.readFrom(new ByteReader(payload), request.read()),
+                    () -> ReadOutcome.readFrom(new ByteReader(payload), request),
                     isInline && payload.length <= MAX_INLINE_RESPONSE_BYTES
                         ? Runnable::run
                         : executor));
@@ -126,10 +130,12 @@ public record RemoteReader(
       boolean includesShards) {
     long timeoutNanos = Math.max(1, budget.getRemainingNanos());
     var output = new ByteWriter(INITIAL_BUFFER_BYTES);
-    boolean usesNewVersion =
-        FeatureLevel.BRANCHES.isActive(localReader.metadata().getState().cluster());
+    ClusterInfo cluster = localReader.metadata().getState().cluster();
+    boolean usesNewVersion = FeatureLevel.BRANCHES.isActive(cluster);
+    boolean usesPositions = Capability.SHARD_POSITIONS.isActive(cluster);
     long readId = usesNewVersion ? cancellation.allocateReadId() : RemoteCancellation.NO_ID;
-    output.writeByte(usesNewVersion ? CANCELLABLE_VERSION : VERSION);
+    output.writeByte(
+        usesPositions ? POSITIONS_VERSION : usesNewVersion ? CANCELLABLE_VERSION : VERSION);
     if (usesNewVersion) {
       output.writeVarLong(readId);
     }
@@ -142,7 +148,7 @@ public record RemoteReader(
     request.requirements().writeTo(output);
     output.writeBoolean(request.mayBeDeclined());
     if (usesNewVersion) {
-      ShardSetCodec.writeSets(output, request.sets(), includesShards);
+      ShardSetCodec.writeSets(output, request.sets(), includesShards, usesPositions);
     }
     CompletableFuture<byte[]> response =
         transport.request(
@@ -160,7 +166,7 @@ public record RemoteReader(
   private static ByteReader openRequest(Action action, byte[] payload) {
     var input = new ByteReader(payload);
     int version = input.readByte();
-    if (version != VERSION && version != CANCELLABLE_VERSION) {
+    if (version < VERSION || version > POSITIONS_VERSION) {
       throw new CorruptDataException("unknown version " + version + " of action " + action);
     }
     return input;
@@ -191,7 +197,8 @@ public record RemoteReader(
     List<ShardTarget> targets = WireLists.readList(input, ShardTarget::readFrom);
     ReadRequirements requirements = ReadRequirements.readFrom(input);
     boolean mayBeDeclined = input.readBoolean();
-    List<ShardSet> sets = version == VERSION ? List.of() : setCodec.readSets(input);
+    List<ShardSet> sets =
+        version == VERSION ? List.of() : setCodec.readSets(input, version == POSITIONS_VERSION);
     if (sets == null) {
       return CompletableFuture.completedFuture(new byte[0]);
     }
@@ -202,7 +209,7 @@ public record RemoteReader(
         .thenApply(
             outcome -> {
               var output = new ByteWriter(INITIAL_BUFFER_BYTES);
-              outcome.writeTo(output, read);
+              (version == POSITIONS_VERSION ? outcome : outcome.expandSets()).writeTo(output, read);
               budget.reserveBytes(output.array().length);
               return output.toByteArray();
             })

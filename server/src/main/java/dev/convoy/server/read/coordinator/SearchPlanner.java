@@ -2,57 +2,55 @@ package dev.convoy.server.read.coordinator;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.PartialResult;
+import dev.convoy.index.search.RequiredClause;
 import dev.convoy.index.search.SearchRequest;
+import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.server.http.RestRequest;
-import dev.convoy.server.read.local.Preference;
+import dev.convoy.server.read.local.ReadMetrics;
 import dev.convoy.server.read.local.SearchRead;
+import dev.convoy.server.read.local.ShardList;
 import dev.convoy.server.read.local.ShardSet;
 import dev.convoy.server.read.local.StreamChanges;
 import dev.convoy.server.rest.TargetResolver;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves the target of a search. A stream's rolled-over generations are divided into {@link
- * ShardSet}s once per change of that stream, so a search does no work per generation. Thread-safe.
+ * Resolves the target of a search. It visits a stream's rolled-over generations once per change of
+ * that stream, and a search does no work per generation. Thread-safe.
  */
 public final class SearchPlanner {
-  /** A set takes heap per shard only in a failover, and then shares its targets. */
+  /** A set takes heap per shard only if the search fails, and then shares its targets. */
   private static final int SET_SHARDS_PER_RESERVED_TARGET = 8;
 
-  private final String zone;
+  private final ReadMetrics metrics;
   private final StreamChanges changes;
   private final Cache<String, StreamShards> streams =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofHours(1)).build();
 
-  /**
-   * One stream in one version of the cluster state.
-   *
-   * @param mappingIndices the newest index of each mapping, newest first
-   * @param otherShards the shards that are in no set
-   */
-  private record StreamShards(
-      long stateVersion,
-      List<IndexInfo> mappingIndices,
-      List<ShardSet> sets,
-      List<ShardId> otherShards) {}
-
-  public SearchPlanner(String zone, StreamChanges changes) {
-    this.zone = zone;
+  public SearchPlanner(StreamChanges changes, ReadMetrics metrics) {
     this.changes = changes;
+    this.metrics = metrics;
+  }
+
+  /** Returns the list of the stream that the index backs, or null if there is none. */
+  public @Nullable ShardList findShardList(ClusterState state, long indexUuid) {
+    IndexInfo index = state.findIndex(indexUuid);
+    return index == null || !state.streams().containsKey(index.getStream())
+        ? null
+        : getStreamShards(state, index.getStream()).list;
   }
 
   ReadCoordinator.Plan<PartialResult> planSearch(
@@ -65,6 +63,8 @@ public final class SearchPlanner {
     List<IndexInfo> mappingIndices = new ArrayList<>();
     List<ShardId> shardIds = new ArrayList<>();
     List<ShardSet> sets = new ArrayList<>();
+    int excludedShardCount = 0;
+    Function<String, @Nullable TimeBoundedQuery> timeBounds = createTimeBounds(request, search);
     for (IndexInfo index : wholeTargets.reversed()) {
       if (index.getStream().isEmpty()) {
         mappingIndices.add(index);
@@ -73,12 +73,21 @@ public final class SearchPlanner {
         StreamShards stream = getStreamShards(state, index.getStream());
         mappingIndices.addAll(stream.mappingIndices);
         shardIds.addAll(stream.otherShards);
-        sets.addAll(stream.sets);
+        if (stream.list != null) {
+          ShardSet set = stream.selectShards(stream.list, search, timeBounds);
+          excludedShardCount += stream.list.targets.size() - set.countShards();
+          if (!set.isEmpty()) {
+            sets.add(set);
+          }
+        }
       }
     }
     var plan =
         new ReadCoordinator.Plan<>(
-            SearchRead.create(search, state, mappingIndices.reversed()), shardIds, sets);
+            SearchRead.create(search, state, mappingIndices.reversed()),
+            shardIds,
+            sets,
+            excludedShardCount);
     request
         .context()
         .reserveTargets(
@@ -87,67 +96,30 @@ public final class SearchPlanner {
     return plan;
   }
 
+  /** A token must be checked against the copies that it names, so its search excludes none. */
+  private static Function<String, @Nullable TimeBoundedQuery> createTimeBounds(
+      RestRequest request, SearchRequest search) {
+    RequiredClause range =
+        request.findParameter("min_checkpoint") == null
+            ? RequiredClause.findTimeRange(search)
+            : null;
+    if (range == null) {
+      return _ -> null;
+    }
+    Map<String, TimeBoundedQuery> boundsByMapping = new HashMap<>(2);
+    return mappingJson ->
+        boundsByMapping.computeIfAbsent(
+            mappingJson, _ -> range.compileBounds(Mapping.parse(mappingJson), search.nowMillis()));
+  }
+
   private StreamShards getStreamShards(ClusterState state, String name) {
     StreamShards cached = streams.getIfPresent(name);
     if (cached == null || !changes.isUnchanged(name, cached.stateVersion, state)) {
-      cached = divideStream(state, Objects.requireNonNull(state.streams().get(name)));
+      StreamInfo stream = Objects.requireNonNull(state.streams().get(name));
+      metrics.add(ReadMetrics.Counter.RESCANNED_SHARDS, stream.getIndexUuidsCount());
+      cached = new StreamShards(state, stream);
       streams.put(name, cached);
     }
     return cached;
-  }
-
-  private StreamShards divideStream(ClusterState state, StreamInfo stream) {
-    Map<String, IndexInfo> indicesByMapping = new LinkedHashMap<>();
-    Map<Set<String>, List<ShardPlacement>> placementsByNodes = new LinkedHashMap<>();
-    List<ShardId> otherShards = new ArrayList<>();
-    for (IndexInfo index : TargetResolver.listBackingIndices(state, stream).reversed()) {
-      // Most checkpoint tokens name the write index, and some name an index by a merged UUID.
-      boolean isIndividual = indicesByMapping.isEmpty() || index.getMergedUuidsCount() > 0;
-      indicesByMapping.putIfAbsent(index.getMappingJson(), index);
-      for (ShardId shardId : ReadCoordinator.Plan.listShardIds(List.of(index))) {
-        ShardPlacement placement = state.shards().get(shardId);
-        if (isIndividual || placement == null) {
-          otherShards.add(shardId);
-        } else {
-          placementsByNodes
-              .computeIfAbsent(listNearestHolders(state, placement), _ -> new ArrayList<>())
-              .add(placement);
-        }
-      }
-    }
-    return new StreamShards(
-        state.version(),
-        List.copyOf(indicesByMapping.values()),
-        placementsByNodes.values().stream().map(SearchPlanner::createSet).toList(),
-        otherShards);
-  }
-
-  /** Shards with equal results are read from the same node while this zone is healthy. */
-  private Set<String> listNearestHolders(ClusterState state, ShardPlacement placement) {
-    Set<String> holders = listHolders(placement);
-    Set<String> holdersInZone = new HashSet<>(holders);
-    holdersInZone.removeIf(
-        name ->
-            !state
-                .nodes()
-                .getOrDefault(name, NodeInfo.getDefaultInstance())
-                .getZone()
-                .equals(zone));
-    return holdersInZone.isEmpty() ? holders : holdersInZone;
-  }
-
-  private static ShardSet createSet(List<ShardPlacement> placements) {
-    Set<String> holders = listHolders(placements.getFirst());
-    placements.forEach(placement -> holders.retainAll(listHolders(placement)));
-    return new ShardSet(
-        placements.stream().map(placement -> ShardId.fromKey(placement.getKey())).toList(),
-        holders,
-        placements.stream().map(Preference::listCopies).allMatch(holders::containsAll));
-  }
-
-  private static Set<String> listHolders(ShardPlacement placement) {
-    Set<String> holders = new HashSet<>(Preference.listCopies(placement));
-    placement.getLearnersList().forEach(holders::remove);
-    return holders;
   }
 }

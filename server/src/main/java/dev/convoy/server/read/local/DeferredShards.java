@@ -1,6 +1,7 @@
 package dev.convoy.server.read.local;
 
 import dev.convoy.index.directory.ShardSummary;
+import dev.convoy.index.directory.SummarySet;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.directory.TermMatches;
 import dev.convoy.index.search.SearchExecution;
@@ -12,8 +13,8 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.rest.IndexLookup;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +43,7 @@ final class DeferredShards {
   private final ShardPrefetcher prefetcher;
   private final ClusterState state;
   private final SearchBudget budget;
-  private final List<IdleShards> idleSets = new ArrayList<>();
+  private final List<IdleSet> idleSets = new ArrayList<>();
   private final Queue<DeferredShard> deferredShards;
   private @Nullable TermLookup lookup;
   private boolean isLookedUp;
@@ -57,8 +58,10 @@ final class DeferredShards {
   /** {@code index} has the mapping of the shard's index. */
   private record DeferredShard(TermMatches.Match match, IndexInfo index) {}
 
-  /** The part of {@code set} that is not older than the timestamps of the query. */
-  private record Candidates(IdleShards set, List<ShardSummary> summaries, long min, long max) {}
+  private record IdleSet(IdleShards shards, BitSet positions) {}
+
+  /** Shards with the mapping of {@code index} that the query's time range does not exclude. */
+  private record Candidates(IdleShards shards, IndexInfo index, BitSet positions) {}
 
   /** {@code state} is the one in which the arguments of {@link #addIdleShards} are current. */
   DeferredShards(
@@ -84,8 +87,8 @@ final class DeferredShards {
   }
 
   /** Call it once the shards are known to be fresh, and before any other method. */
-  void addIdleShards(IdleShards shards) {
-    idleSets.add(shards);
+  void addIdleShards(IdleShards shards, BitSet positions) {
+    idleSets.add(new IdleSet(shards, positions));
   }
 
   /** Returns the number of idle shards that {@link #pollTarget} could not exclude. */
@@ -165,43 +168,37 @@ final class DeferredShards {
   private void enqueueIdleShards(SearchExecution execution) {
     List<Candidates> candidates = new ArrayList<>(idleSets.size());
     int shardCount = 0;
-    for (IdleShards set : idleSets) {
-      long min = Long.MAX_VALUE;
-      long max = Long.MIN_VALUE;
-      for (IndexInfo index : set.distinctIndices) {
-        TimeBoundedQuery query = execution.prepareIndex(index);
-        min = Math.min(min, query.min());
-        max = Math.max(max, query.max());
+    for (IdleSet set : idleSets) {
+      for (IdleShards.Part part : set.shards.mappingParts) {
+        if (!part.positions().intersects(set.positions)) {
+          continue;
+        }
+        TimeBoundedQuery query = execution.prepareIndex(part.index());
+        var positions = (BitSet) set.positions.clone();
+        positions.and(part.positions());
+        if (!request.aggregations().readsUnmatchedDocuments()) {
+          positions = set.shards.summaries.selectByTime(positions, query.min(), query.max());
+        }
+        candidates.add(new Candidates(set.shards, part.index(), positions));
+        shardCount += positions.cardinality();
       }
-      if (request.aggregations().readsUnmatchedDocuments()) {
-        min = Long.MIN_VALUE;
-        max = Long.MAX_VALUE;
-      }
-      candidates.add(new Candidates(set, set.summaries.listSummariesSince(min), min, max));
-      shardCount += candidates.getLast().summaries.size();
     }
     TermMatches allTerms =
         isLookedUp || shardCount >= MIN_LOOKUP_SHARD_COUNT ? lookUpTerms() : null;
     for (Candidates part : candidates) {
-      TermMatches terms =
-          part.set.distinctIndices.stream().allMatch(this::appliesTo) ? allTerms : null;
+      SummarySet summaries = part.shards.summaries;
+      TermMatches terms = appliesTo(part.index) ? allTerms : null;
       List<TermMatches.Match> matches =
-          terms == null ? null : part.set.summaries.listMatches(terms);
-      if (matches == null || !part.set.isUnchanged()) {
-        matches = part.summaries.stream().map(summary -> countMatches(summary, terms)).toList();
+          terms == null ? null : summaries.listMatches(terms, part.positions);
+      if (matches == null || !part.shards.isUnchanged()) {
+        matches =
+            part.positions.stream()
+                .mapToObj(position -> countMatches(summaries.getSummary(position), terms))
+                .toList();
       }
       for (TermMatches.Match match : matches) {
-        ShardSummary summary = match.summary();
-        if (match.count() != 0
-            && summary.maxTimestamp() >= part.min
-            && summary.minTimestamp() <= part.max) {
-          List<IndexInfo> indices = part.set.distinctIndices;
-          deferredShards.add(
-              new DeferredShard(
-                  match,
-                  indices.size() == 1
-                      ? indices.getFirst()
-                      : Objects.requireNonNull(findIndex(summary))));
+        if (match.count() != 0) {
+          deferredShards.add(new DeferredShard(match, part.index));
         }
       }
     }

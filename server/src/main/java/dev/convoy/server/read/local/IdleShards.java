@@ -9,32 +9,32 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.Freshness;
-import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.IdleWatch;
-import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.rest.IndexLookup;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a {@link ShardSet} into this node's idle copies, whose freshness, time bounds and terms a
- * search checks without visiting them, and the others. Immutable.
+ * This node's idle copies among the shards of a {@link ShardList}. A search checks their freshness,
+ * time bounds and terms without visiting them. Immutable.
  */
 final class IdleShards {
   final SummarySet summaries;
 
-  /**
-   * One index for each distinct way in which the idle shards compile, limit and assess a search.
-   */
-  final List<IndexInfo> distinctIndices = new ArrayList<>(1);
+  /** The idle shards. The others must be checked one by one. */
+  final BitSet positions = new BitSet();
 
-  /** The shards that must be checked one by one. */
-  final List<ShardTarget> otherTargets = new ArrayList<>();
+  /** Divides the idle shards by the way in which they compile and limit a search. */
+  final List<Part> mappingParts;
+
+  /** Divides the idle shards by their freshness, and by the flags that change its assessment. */
+  final List<Part> freshnessParts;
 
   private final Context context;
   private final String stream;
@@ -43,49 +43,44 @@ final class IdleShards {
   private final IdleWatch watch;
 
   /** The parts of the node that know its copies. */
-  record Context(ShardService shards, CopyCoverage coverage, StreamChanges changes) {}
+  record Context(
+      ShardService shards, CopyCoverage coverage, StreamChanges changes, ReadMetrics metrics) {}
 
-  private IdleShards(ShardSet set, ClusterState state, Context context) {
+  /** Shards for all of which {@code index} can stand. {@code group} is one of the watch. */
+  record Part(IndexInfo index, int group, BitSet positions) {}
+
+  private IdleShards(ShardList list, ClusterState state, Context context) {
     this.context = context;
-    stream = set.findStream(state);
+    stream = list.findStream(state);
     stateVersion = state.version();
     epoch = state.cluster().getEpoch();
     watch = new IdleWatch(context.changes.getCopyChangeCount(stream));
-    summaries = new SummarySet(context.coverage, () -> divideShards(set, state));
+    Map<List<?>, Part> byMapping = new LinkedHashMap<>();
+    Map<List<?>, Part> byFreshness = new LinkedHashMap<>();
+    summaries =
+        new SummarySet(context.coverage, () -> divideShards(list, state, byMapping, byFreshness));
+    mappingParts = List.copyOf(byMapping.values());
+    freshnessParts = List.copyOf(byFreshness.values());
   }
 
-  /** Returns the division of {@code set} in {@code state}. It is repeated only after a change. */
+  /**
+   * Returns the idle copies of the list of {@code set}. They are found again only after a change.
+   */
   static IdleShards getOrCreate(
       ShardSet set, ClusterState state, Context context, SearchBudget budget) {
-    IdleShards cached = set.localShards;
-    if (cached == null || !cached.isCurrent(state)) {
+    IdleShards cached = set.list().localShards;
+    if (cached == null || !cached.isCurrent(state) || cached.hasNewIdleCopy(set, state)) {
       budget.checkDeadline();
-      cached = new IdleShards(set, state, context);
-      set.localShards = cached;
+      context.metrics.add(ReadMetrics.Counter.RESCANNED_SHARDS, set.list().targets.size());
+      cached = new IdleShards(set.list(), state, context);
+      set.list().localShards = cached;
     }
     return cached;
   }
 
-  /**
-   * Returns the worst freshness of the idle shards. Returns null if there are none, or if they must
-   * be checked one by one to find those that break {@code promise}.
-   */
-  @Nullable Freshness assessFreshness(ReadAdmission admission, FreshnessPromise promise) {
-    long nowNanos = admission.nowNanos();
-    long stalenessNanos =
-        Freshness.computeStalenessNanos(watch.getFreshAtNanos(nowNanos), nowNanos);
-    if (distinctIndices.isEmpty()
-        || stalenessNanos == Freshness.UNBOUNDED
-        || !admission.hasCaughtUpSinceRevival(stalenessNanos)
-        || admission.mayLackRefreshedWrites(stalenessNanos)) {
-      return null;
-    }
-    // With a bounded staleness, only the flags of an index matter, and none is incomplete.
-    Freshness freshness = Freshness.CURRENT;
-    for (IndexInfo index : distinctIndices) {
-      freshness = freshness.combine(admission.assessCopy(index, stalenessNanos, false, promise));
-    }
-    return promise.findViolation(freshness) == null ? freshness : null;
+  /** Returns the staleness of one of {@link #freshnessParts}. It is unbounded after any change. */
+  long getStalenessNanos(Part part, long nowNanos) {
+    return Freshness.computeStalenessNanos(watch.getFreshAtNanos(part.group), nowNanos);
   }
 
   /** Returns whether every idle copy is still on this node, with the same summary. */
@@ -93,57 +88,74 @@ final class IdleShards {
     return watch.isValid() && summaries.isCurrent();
   }
 
-  private List<ShardSummary> divideShards(ShardSet set, ClusterState state) {
-    List<ShardSummary> idleSummaries = new ArrayList<>();
-    Set<List<?>> indexKeys = new HashSet<>();
-    for (ShardTarget target : set.targets) {
-      IndexInfo index = IndexLookup.findIndex(state, target.shardId().indexUuid());
-      ShardSummary summary = watchShard(target.shardId(), index, watch);
-      if (index == null || summary == null) {
-        otherTargets.add(target);
-      } else {
-        idleSummaries.add(summary);
-        if (indexKeys.add(
-            List.of(
-                index.getMappingJson(),
-                SearchLimits.getMaxResultWindow(index),
-                index.getMayHaveDuplicates()))) {
-          distinctIndices.add(index);
-        }
+  private List<@Nullable ShardSummary> divideShards(
+      ShardList list,
+      ClusterState state,
+      Map<List<?>, Part> byMapping,
+      Map<List<?>, Part> byFreshness) {
+    List<@Nullable ShardSummary> idleSummaries = new ArrayList<>(list.targets.size());
+    for (ShardTarget target : list.targets) {
+      int position = idleSummaries.size();
+      ShardId shardId = target.shardId();
+      LocalCopy copy = context.shards.findCopy(shardId);
+      IndexInfo index = copy == null ? null : findWatchableIndex(state, shardId);
+      int group = copy == null || index == null ? IdleWatch.NO_GROUP : watch.addMember(copy);
+      ShardSummary summary =
+          group == IdleWatch.NO_GROUP ? null : context.coverage.findSummary(shardId);
+      idleSummaries.add(summary);
+      if (index != null && summary != null) {
+        positions.set(position);
+        List<?> mappingKey =
+            List.of(index.getMappingJson(), SearchLimits.getMaxResultWindow(index));
+        byMapping
+            .computeIfAbsent(mappingKey, _ -> new Part(index, IdleWatch.NO_GROUP, new BitSet()))
+            .positions
+            .set(position);
+        // With a bounded staleness, only the flags of an index matter, and none is incomplete.
+        byFreshness
+            .computeIfAbsent(
+                List.of(group, index.getMayHaveDuplicates()),
+                _ -> new Part(index, group, new BitSet()))
+            .positions
+            .set(position);
       }
     }
     return idleSummaries;
   }
 
   private boolean isCurrent(ClusterState state) {
-    if (!isUnchanged()
-        || epoch != state.cluster().getEpoch()
-        || (stream.isEmpty()
-            ? stateVersion != state.version()
-            : !context.changes.isUnchanged(stream, stateVersion, state))) {
-      return false;
-    }
-    for (ShardTarget target : otherTargets) {
-      IndexInfo index = IndexLookup.findIndex(state, target.shardId().indexUuid());
-      var probe = new IdleWatch(context.changes.getCopyChangeCount(stream));
-      if (watchShard(target.shardId(), index, probe) != null) {
-        return false;
-      }
-    }
-    return true;
+    return isUnchanged()
+        && epoch == state.cluster().getEpoch()
+        && (stream.isEmpty()
+            ? stateVersion == state.version()
+            : context.changes.isUnchanged(stream, stateVersion, state));
   }
 
-  /** Returns null unless the copy is idle and has a summary. */
-  private @Nullable ShardSummary watchShard(
-      ShardId shardId, @Nullable IndexInfo index, IdleWatch shardWatch) {
-    LocalCopy copy = context.shards.findCopy(shardId);
-    boolean isIdle =
-        index != null
-            && copy != null
+  /** Visits only shards that the search would have to check anyway. */
+  private boolean hasNewIdleCopy(ShardSet set, ClusterState state) {
+    BitSet others = set.removePositions(positions).positions();
+    for (int position = others.nextSetBit(0);
+        position >= 0;
+        position = others.nextSetBit(position + 1)) {
+      ShardId shardId = set.list().targets.get(position).shardId();
+      LocalCopy copy =
+          context.coverage.findSummary(shardId) == null ? null : context.shards.findCopy(shardId);
+      if (copy != null
+          && findWatchableIndex(state, shardId) != null
+          && copy.watchIdleState(context.changes.getCopyChangeCount(stream)) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable IndexInfo findWatchableIndex(ClusterState state, ShardId shardId) {
+    IndexInfo index = IndexLookup.findIndex(state, shardId.indexUuid());
+    return index != null
             && !stream.isEmpty()
             && index.getStream().equals(stream)
             && !index.getIncomplete()
-            && shardWatch.tryAddMember(copy);
-    return isIdle ? context.coverage.findSummary(shardId) : null;
+        ? index
+        : null;
   }
 }

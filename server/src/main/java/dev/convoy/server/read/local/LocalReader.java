@@ -15,7 +15,6 @@ import dev.convoy.model.proto.RefreshedWrites;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.placement.SkippedRefreshes;
 import dev.convoy.protocol.read.Freshness;
-import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.MinCheckpoint;
 import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.read.Violation;
@@ -25,6 +24,7 @@ import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.rest.IndexLookup;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,9 @@ public record LocalReader(
     PinnedSnapshots pins,
     ReadExecutor executor,
     ShardPrefetcher prefetcher,
-    SlowStart slowStart) {
+    SlowStart slowStart,
+    CopyAdmission copyAdmission,
+    ReadMetrics metrics) {
   /** After this time another copy is tried, and then this one again. */
   private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
 
@@ -60,12 +62,9 @@ public record LocalReader(
         && !slowStart.isFinished()
         && request.read() instanceof SearchRead
         && tryDecline(request)) {
-      var error = new ConvoyException(ErrorCode.STALE_COPY, describeCopy("is warming up"));
-      return CompletableFuture.completedFuture(
-          ReadOutcome.ofFailures(
-              request.listAllTargets().stream()
-                  .map(target -> new ShardFailure(target, error, true))
-                  .toList()));
+      var error =
+          new ConvoyException(ErrorCode.STALE_COPY, copyAdmission.describeCopy("is warming up"));
+      return CompletableFuture.completedFuture(request.failAllShards(error, _ -> true));
     }
     if (request.read() instanceof SearchRead && !request.targets().isEmpty()) {
       metadata.countSearch(request.targets().getFirst().shardId().indexUuid());
@@ -109,7 +108,7 @@ public record LocalReader(
   private boolean tryDecline(NodeRequest<?> request) {
     ClusterState state = metadata.getState();
     if (Stream.concat(
-            request.targets().stream(), request.sets().stream().map(set -> set.targets.getFirst()))
+            request.targets().stream(), request.sets().stream().map(ShardSet::getNewestTarget))
         .allMatch(target -> hasOtherCopy(state, target.shardId()))) {
       return slowStart.tryDecline(countInitialOperations(request), () -> replaySearch(request));
     }
@@ -132,7 +131,7 @@ public record LocalReader(
       operationCount += countInitialOperations(target);
     }
     for (ShardSet set : request.sets()) {
-      operationCount += set.targets.size() * countInitialOperations(set.targets.getFirst());
+      operationCount += set.countShards() * countInitialOperations(set.getNewestTarget());
     }
     return operationCount;
   }
@@ -165,7 +164,7 @@ public record LocalReader(
     LocalCopy copy = shards.findCopy(target.shardId());
     if (copy == null || copy.getState() != ShardService.State.STARTED) {
       return CompletableFuture.failedFuture(
-          ConvoyException.shardUnavailable(describeCopy("has not started")));
+          ConvoyException.shardUnavailable(copyAdmission.describeCopy("has not started")));
     }
     // Half of the remaining time is left for answering with the cause.
     Duration timeout =
@@ -188,7 +187,8 @@ public record LocalReader(
           if (target.requiresPrimary() && wait.isCompletedExceptionally()) {
             targets.remove(target);
             failures.add(
-                createUnavailableFailure(target, "is not confirmed as the current primary"));
+                copyAdmission.createUnavailableFailure(
+                    target, "is not confirmed as the current primary"));
           }
         });
     return readSnapshots(request.withShards(targets, request.sets()), budget)
@@ -205,20 +205,15 @@ public record LocalReader(
             ? new DeferredShards(search.request(), directory, prefetcher, initial.state(), budget)
             : null;
     List<ShardTarget> targets = new ArrayList<>(request.targets());
-    Freshness idleFreshness = Freshness.CURRENT;
-    var context =
-        directory == null ? null : new IdleShards.Context(shards, directory.getCoverage(), changes);
+    ReadOutcome<R> idleOutcome = ReadOutcome.ofFailures(List.of());
     for (ShardSet set : request.sets()) {
-      IdleShards idle =
-          context == null ? null : IdleShards.getOrCreate(set, initial.state(), context, budget);
-      Freshness freshness =
-          idle == null ? null : idle.assessFreshness(initial, request.requirements().promise());
-      if (deferred == null || idle == null || freshness == null) {
-        targets.addAll(set.targets);
+      if (directory == null || deferred == null) {
+        targets.addAll(set.listTargets());
       } else {
-        targets.addAll(idle.otherTargets);
-        deferred.addIdleShards(idle);
-        idleFreshness = idleFreshness.combine(freshness);
+        var context = new IdleShards.Context(shards, directory.getCoverage(), changes, metrics);
+        IdleShards idle = IdleShards.getOrCreate(set, initial.state(), context, budget);
+        idleOutcome =
+            idleOutcome.combine(admitIdleShards(initial, request, set, idle, deferred, targets));
       }
     }
     Supplier<ShardBatches.Opener> openers =
@@ -236,13 +231,57 @@ public record LocalReader(
         new ShardBatches(
             read.orderTargets(targets), openers, executor.getMaxBatchBytes(), deferred)) {
       boolean hasShards = batches.openNextBatch() || (deferred != null && deferred.hasIdleShards());
-      return batches.createOutcome(
-          hasShards ? List.of(read.execute(batches, budget)) : List.of(), idleFreshness);
+      return batches
+          .createOutcome(hasShards ? List.of(read.execute(batches, budget)) : List.of())
+          .combine(idleOutcome);
     } catch (ShardReadException failure) {
       // A trial that is aborted later would report the failure twice.
       budget.abortTrial();
       return readRemainingShards(request, budget, failure);
     }
+  }
+
+  /**
+   * Passes the idle shards of {@code set} that may answer to {@code deferred}, and returns their
+   * freshness and the failures of the other idle ones. Adds all remaining shards to {@code
+   * targets}.
+   */
+  private <R> ReadOutcome<R> admitIdleShards(
+      ReadAdmission admission,
+      NodeRequest<R> request,
+      ShardSet set,
+      IdleShards idle,
+      DeferredShards deferred,
+      List<ShardTarget> targets) {
+    ShardSet unchecked = set;
+    var admitted = new BitSet();
+    Freshness freshness = Freshness.CURRENT;
+    List<ShardFailure> failures = new ArrayList<>(0);
+    for (IdleShards.Part part : idle.freshnessParts) {
+      long stalenessNanos = idle.getStalenessNanos(part, admission.nowNanos());
+      if (!set.positions().intersects(part.positions())
+          || !admission.hasCaughtUpSinceRevival(stalenessNanos)) {
+        continue;
+      }
+      ShardSet members = set.retainPositions(part.positions());
+      unchecked = unchecked.removePositions(part.positions());
+      CopyAdmission.Verdict verdict =
+          copyAdmission.assessCopy(
+              admission, request, members.getNewestTarget(), part.index(), stalenessNanos, false);
+      if (verdict.failure() == null) {
+        admitted.or(members.positions());
+        freshness = freshness.combine(verdict.freshness());
+      } else {
+        failures.add(verdict.failure().withSet(members));
+      }
+    }
+    if (!admitted.isEmpty()) {
+      deferred.addIdleShards(idle, admitted);
+    }
+    if (!unchecked.isEmpty()) {
+      targets.addAll(unchecked.listTargets());
+    }
+    return new ReadOutcome<>(List.of(), freshness, failures);
   }
 
   /** Reports the unreadable copy and starts over without it, because shards share one result. */
@@ -252,18 +291,17 @@ public record LocalReader(
     if (copy != null && request.requirements().pin() == null) {
       copy.reportFailure(failure.getFailure());
     }
-    List<ShardTarget> remaining = request.listAllTargets();
     ShardTarget failed =
-        remaining.stream()
+        request.listAllTargets().stream()
             .filter(target -> target.shardId().equals(failure.getShardId()))
             .findFirst()
             .orElseThrow();
-    remaining.remove(failed);
-    return readSnapshots(request.withShards(remaining, List.of()), budget)
+    return readSnapshots(request.withoutShard(failed.shardId()), budget)
         .combine(
             ReadOutcome.ofFailures(
                 List.of(
-                    createUnavailableFailure(failed, "is unreadable: " + failure.getFailure()))));
+                    copyAdmission.createUnavailableFailure(
+                        failed, "is unreadable: " + failure.getFailure()))));
   }
 
   /** Adds the shard to {@code opened}, or returns why its copy on this node may not answer. */
@@ -279,43 +317,35 @@ public record LocalReader(
     if (requirements.pin() != null) {
       // The copies of a deleted index can stay open. The coordinator retries until it knows why.
       if (index != null && ClusterState.isDeleted(index)) {
-        return createUnavailableFailure(target, "belongs to a deleted index");
+        return copyAdmission.createUnavailableFailure(target, "belongs to a deleted index");
       }
       opened.addShard(pins.acquireShard(requirements.pin(), shardId));
       return null;
     }
+    metrics.increment(ReadMetrics.Counter.CHECKED_SHARDS);
     LocalCopy copy = shards.findCopy(shardId);
     ShardService.State state = copy == null ? ShardService.State.RECOVERING : copy.getState();
     if (index == null
         || ClusterState.isDeleted(index)
         || copy == null
         || state == ShardService.State.RECOVERING) {
-      return createUnavailableFailure(target, "has not started");
+      return copyAdmission.createUnavailableFailure(target, "has not started");
     }
     if (request.mayBeDeclined() && state == ShardService.State.STARTED && copy.isSettling()) {
-      return createStaleFailure(target, "is catching up", true);
+      return copyAdmission.createStaleFailure(target, "is catching up", true);
     }
     if (request.mayBeDeclined() && !copy.tryPrepareSearch()) {
-      return createStaleFailure(target, "is building its columns", true);
+      return copyAdmission.createStaleFailure(target, "is building its columns", true);
     }
     // The staleness bound holds only for a snapshot that is acquired after it was read.
     long stalenessNanos = copy.getStalenessNanos();
-    // While the coordinator has its lease, another copy can give an unmarked answer.
-    boolean answersFromLastState =
-        admission.lacksLease()
-            && requirements.promise().acceptsLastState()
-            && !request.mayBeDeclined();
-    if (!answersFromLastState && admission.mayLackRefreshedWrites(stalenessNanos)) {
-      return createUnavailableFailure(
-          target, "has not caught up since its node lost contact with the controllers");
+    CopyAdmission.Verdict verdict =
+        copyAdmission.assessCopy(
+            admission, request, target, index, stalenessNanos, state == ShardService.State.STALE);
+    if (verdict.failure() != null) {
+      return verdict.failure();
     }
-    FreshnessPromise promise = requirements.promise();
-    Freshness freshness =
-        admission.assessCopy(index, stalenessNanos, state == ShardService.State.STALE, promise);
-    Violation violation = promise.findViolation(freshness);
-    if (violation != null) {
-      return createViolationFailure(target, violation, promise, freshness);
-    }
+    Freshness freshness = verdict.freshness();
     RefreshedWrites requiredWrites = admission.findRequiredWrites(shardId, stalenessNanos);
     if (requiredWrites == null && opened.tryDeferShard(target, index, freshness)) {
       return null;
@@ -324,7 +354,7 @@ public record LocalReader(
     if (!ShardReadException.attributeFailure(shardId, copy.getIndex()::isSnapshotCheap)) {
       budget.abortTrial();
     }
-
+    metrics.increment(ReadMetrics.Counter.OPENED_SHARDS);
     var shared =
         new SharedSnapshot(
             ShardReadException.attributeFailure(shardId, copy.getIndex()::acquireSnapshot));
@@ -336,7 +366,8 @@ public record LocalReader(
             shared.getSnapshot().getEnd(),
             shared.getSnapshot().getLineage())) {
       shared.release();
-      return createViolationFailure(target, Violation.BEFORE_CHECKPOINT, promise, freshness);
+      return copyAdmission.createViolationFailure(
+          target, Violation.BEFORE_CHECKPOINT, requirements.promise(), freshness);
     }
     if (requiredWrites != null
         && !MinCheckpoint.isReached(
@@ -345,30 +376,10 @@ public record LocalReader(
             shared.getSnapshot().getEnd(),
             shared.getSnapshot().getLineage())) {
       shared.release();
-      return createUnavailableFailure(target, "lacks a write that a refresh has confirmed");
+      return copyAdmission.createUnavailableFailure(
+          target, "lacks a write that a refresh has confirmed");
     }
     opened.addShard(new OpenShard(index, shared, freshness));
     return null;
-  }
-
-  private ShardFailure createUnavailableFailure(ShardTarget target, String condition) {
-    return new ShardFailure(
-        target, ConvoyException.shardUnavailable(describeCopy(condition)), true);
-  }
-
-  private ShardFailure createViolationFailure(
-      ShardTarget target, Violation violation, FreshnessPromise promise, Freshness freshness) {
-    return createStaleFailure(
-        target, violation.describe(freshness), promise.isTransient(violation, freshness));
-  }
-
-  private ShardFailure createStaleFailure(
-      ShardTarget target, String condition, boolean isTransient) {
-    return new ShardFailure(
-        target, new ConvoyException(ErrorCode.STALE_COPY, describeCopy(condition)), isTransient);
-  }
-
-  private String describeCopy(String condition) {
-    return "the copy on node [" + nodeName + "] " + condition;
   }
 }

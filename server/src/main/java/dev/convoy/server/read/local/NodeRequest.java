@@ -1,7 +1,12 @@
 package dev.convoy.server.read.local;
 
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * One node's part of a read.
@@ -20,10 +25,42 @@ public record NodeRequest<R>(
     return new NodeRequest<>(read, otherTargets, otherSets, requirements, mayBeDeclined);
   }
 
+  /** Returns the outcome in which every shard has failed with {@code error}. */
+  public ReadOutcome<R> failAllShards(ConvoyException error, Predicate<ShardTarget> isTransient) {
+    List<ShardFailure> failures = new ArrayList<>();
+    targets.forEach(
+        target -> failures.add(new ShardFailure(target, error, isTransient.test(target))));
+    sets.forEach(
+        set -> failures.add(new ShardFailure(set, error, isTransient.test(set.getNewestTarget()))));
+    return ReadOutcome.ofFailures(failures);
+  }
+
+  /** Returns the same read of the shards of {@code failures}, with one set per list. */
+  public NodeRequest<R> withFailedShards(List<ShardFailure> failures) {
+    List<ShardTarget> failedTargets = new ArrayList<>();
+    Map<ShardList, ShardSet> failedSets = new LinkedHashMap<>();
+    for (ShardFailure failure : failures) {
+      ShardSet set = failure.set();
+      if (set == null) {
+        failedTargets.add(failure.target());
+      } else {
+        failedSets.merge(set.list(), set, (left, right) -> left.addPositions(right.positions()));
+      }
+    }
+    return withShards(failedTargets, List.copyOf(failedSets.values()));
+  }
+
+  /** Returns the same read of all other shards. */
+  NodeRequest<R> withoutShard(ShardId shardId) {
+    return withShards(
+        targets.stream().filter(target -> !target.shardId().equals(shardId)).toList(),
+        sets.stream().map(set -> set.removeShard(shardId)).filter(set -> !set.isEmpty()).toList());
+  }
+
   /** Returns a new list of every shard, at a cost per shard. */
   public List<ShardTarget> listAllTargets() {
     List<ShardTarget> allTargets = new ArrayList<>(targets);
-    sets.forEach(set -> allTargets.addAll(set.targets));
+    sets.forEach(set -> allTargets.addAll(set.listTargets()));
     return allTargets;
   }
 }

@@ -9,16 +9,20 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code preference} parameter: which copies may answer, and in which order they are tried.
  *
+ * @param nodeFilter the nodes of which {@code candidates} selects every copy, or null if it depends
+ *     on the shard
  * @param prefersNearby whether this node comes first, and then its zone
  * @param seed orders copies of equal rank. All shards use the same order, so few nodes are asked.
  * @param isDefault whether the parameter is absent, which lets a starting copy decline
  */
 public record Preference(
     Function<ShardPlacement, List<String>> candidates,
+    @Nullable Predicate<String> nodeFilter,
     boolean prefersNearby,
     int seed,
     boolean isDefault) {
@@ -30,10 +34,10 @@ public record Preference(
   public static Preference parse(String text) {
     int randomSeed = ThreadLocalRandom.current().nextInt();
     if (text.isEmpty() || text.equals("_local")) {
-      return new Preference(ALL_COPIES, true, randomSeed, text.isEmpty());
+      return new Preference(ALL_COPIES, _ -> true, true, randomSeed, text.isEmpty());
     }
     if (text.equals("_primary")) {
-      return new Preference(PRIMARY, true, randomSeed, false);
+      return new Preference(PRIMARY, null, true, randomSeed, false);
     }
     if (text.startsWith(ONLY_NODES)) {
       List<String> patterns = List.of(text.substring(ONLY_NODES.length()).split(",", -1));
@@ -41,6 +45,7 @@ public record Preference(
           node -> patterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, node));
       return new Preference(
           placement -> listCopies(placement).stream().filter(isListed).toList(),
+          isListed,
           true,
           randomSeed,
           false);
@@ -48,7 +53,7 @@ public record Preference(
     if (text.startsWith("_")) {
       throw ConvoyException.illegalArgument("unsupported [preference] value [" + text + "]");
     }
-    return new Preference(Preference::listCopies, false, text.hashCode(), false);
+    return new Preference(Preference::listCopies, _ -> true, false, text.hashCode(), false);
   }
 
   public static Preference forPointInTime(PointInTime pointInTime) {
@@ -56,6 +61,7 @@ public record Preference(
         placement ->
             List.of(
                 pointInTime.nodesByShard().getOrDefault(ShardId.fromKey(placement.getKey()), "")),
+        null,
         false,
         0,
         false);
@@ -64,10 +70,6 @@ public record Preference(
   /** Returns whether any usable copy on this node is the first choice. */
   public boolean prefersLocalCopy() {
     return candidates.equals(ALL_COPIES);
-  }
-
-  public boolean selectsPrimary() {
-    return candidates.equals(PRIMARY);
   }
 
   private static List<String> listPrimary(ShardPlacement placement) {

@@ -57,6 +57,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
   private final SearchScheduler scheduler;
   private final SearchResources resources;
   private final HeapBudgets budgets;
+  private final ReadMetrics metrics = new ReadMetrics();
 
   public ReadExecutor(HeapBudgets budgets, NodeExecutors executors) {
     this.budgets = budgets;
@@ -140,6 +141,10 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     return scheduler.isSchedulerThread();
   }
 
+  public ReadMetrics getMetrics() {
+    return metrics;
+  }
+
   public HeapBudgets getBudgets() {
     return budgets;
   }
@@ -170,7 +175,11 @@ public final class ReadExecutor implements Executor, AutoCloseable {
           }
         };
     try {
-      T result = isShort && !isSearchThread() ? budget.runTrial(MAX_INLINE_NANOS, attempt) : null;
+      boolean isInline = isShort && !isSearchThread();
+      T result = isInline ? budget.runTrial(MAX_INLINE_NANOS, attempt) : null;
+      if (isInline && result == null) {
+        metrics.increment(ReadMetrics.Counter.RESTARTS);
+      }
       return result == null
           ? scheduler.runPreemptibly(
               attempt, () -> budget.isCancelled() || budget.getRemainingNanos() < 0)

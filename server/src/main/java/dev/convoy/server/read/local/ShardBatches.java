@@ -133,11 +133,11 @@ final class ShardBatches implements AutoCloseable {
   }
 
   /** Must follow the last batch. {@code results} cover all shards that were opened. */
-  <R> ReadOutcome<R> createOutcome(List<R> results, Freshness idleFreshness) {
+  <R> ReadOutcome<R> createOutcome(List<R> results) {
     if (!isLastBatch()) {
       throw new IllegalStateException("the read ended before its last batch of shards");
     }
-    return new ReadOutcome<>(results, freshness.combine(idleFreshness), failures);
+    return new ReadOutcome<>(results, freshness, failures);
   }
 
   @Override

@@ -1,58 +1,90 @@
 package dev.convoy.server.read.local;
 
-import dev.convoy.index.search.common.WireLists;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
-import dev.convoy.model.ClusterState;
-import dev.convoy.model.Sha256;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.server.rest.IndexLookup;
-import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Shards of one stream's rolled-over generations that a search routes, sends and checks as one
- * unit. Any copy may answer for them, from any checkpoint. Thread-safe.
+ * Some shards of a {@link ShardList}, which a search routes, sends, checks and fails over as one
+ * unit, at one bit per shard. Any copy may answer for them, from any checkpoint.
+ *
+ * @param positions must not be modified
  */
-public final class ShardSet {
-  /** A hash of the shard ids, so that all coordinators name an equal set alike. */
-  public final long id;
-
-  /** Newest first, and never empty. */
-  public final List<ShardTarget> targets;
-
-  /** The nodes with a copy of every shard, learners excepted. Only a coordinator knows them. */
-  public final Set<String> holders;
-
-  /** Whether no other node has a copy of any shard. */
-  public final boolean isUniform;
-
-  /** What this node last found out about its copies of the shards. */
-  volatile @Nullable IdleShards localShards;
-
-  public ShardSet(List<ShardId> shardIds, Set<String> holders, boolean isUniform) {
-    this.holders = Set.copyOf(holders);
-    this.isUniform = isUniform;
-    targets = shardIds.stream().map(ShardTarget::ofAnyCopy).toList();
-    var output = new ByteWriter(16 * shardIds.size());
-    writeShardIds(output);
-    id = ByteBuffer.wrap(Sha256.computeHash(output.toByteArray())).getLong();
+public record ShardSet(ShardList list, BitSet positions) {
+  /** Reads the result of {@link #writePositions}. */
+  public static ShardSet readPositions(ShardList list, ByteReader input) {
+    BitSet positions = BitSet.valueOf(input.readByteArray());
+    if (positions.isEmpty() || positions.length() > list.targets.size()) {
+      throw new CorruptDataException(
+          "a set with the length %d does not fit a list of %d shards"
+              .formatted(positions.length(), list.targets.size()));
+    }
+    return new ShardSet(list, positions);
   }
 
-  public static ShardSet readShardIds(ByteReader input) {
-    return new ShardSet(WireLists.readList(input, ByteReader::readShardId), Set.of(), false);
+  public void writePositions(ByteWriter output) {
+    output.writeByteArray(positions.toByteArray());
   }
 
-  /** Returns the stream of the shards, or "" if {@code state} lacks the newest one. */
-  public String findStream(ClusterState state) {
-    IndexInfo index = IndexLookup.findIndex(state, targets.getFirst().shardId().indexUuid());
-    return index == null ? "" : index.getStream();
+  public boolean isEmpty() {
+    return positions.isEmpty();
   }
 
-  public void writeShardIds(ByteWriter output) {
-    WireLists.writeList(output, targets, (target, _) -> output.writeShardId(target.shardId()));
+  public int countShards() {
+    return positions.cardinality();
+  }
+
+  public boolean contains(ShardId shardId) {
+    int position = list.findPosition(shardId);
+    return position >= 0 && positions.get(position);
+  }
+
+  /** The set must not be empty. */
+  public ShardTarget getNewestTarget() {
+    return list.targets.get(positions.nextSetBit(0));
+  }
+
+  /** Returns the shards, newest first, at a cost per shard. */
+  public List<ShardTarget> listTargets() {
+    return positions.stream().mapToObj(list.targets::get).toList();
+  }
+
+  public ShardSet retainPositions(BitSet retained) {
+    var result = (BitSet) positions.clone();
+    result.and(retained);
+    return new ShardSet(list, result);
+  }
+
+  public ShardSet removePositions(BitSet removed) {
+    var result = (BitSet) positions.clone();
+    result.andNot(removed);
+    return new ShardSet(list, result);
+  }
+
+  public ShardSet addPositions(BitSet added) {
+    var result = (BitSet) positions.clone();
+    result.or(added);
+    return new ShardSet(list, result);
+  }
+
+  /** Returns the set of this shard alone, which is empty unless this set contains it. */
+  public ShardSet retainShard(ShardId shardId) {
+    var result = new BitSet();
+    if (contains(shardId)) {
+      result.set(list.findPosition(shardId));
+    }
+    return new ShardSet(list, result);
+  }
+
+  public ShardSet removeShard(ShardId shardId) {
+    return contains(shardId) ? removePositions(retainShard(shardId).positions) : this;
+  }
+
+  /** Returns a list of exactly these shards, for a node that cannot read positions. */
+  public ShardList toList() {
+    return list.getSublist(positions);
   }
 }

@@ -26,8 +26,10 @@ import dev.convoy.server.http.RequestContext;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.read.local.ReadMetrics;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.TestRuntime;
+import dev.convoy.transport.Action;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
@@ -201,12 +203,31 @@ public final class ReadCluster implements AutoCloseable {
                 .setMappingJson(Mapping.parse(index.getMappingJson()).merge(field).toJson()));
   }
 
+  public long sumCounter(ReadMetrics.Counter counter) {
+    return modules.values().stream()
+        .mapToLong(module -> module.getMetrics().getCount(counter))
+        .sum();
+  }
+
+  public NettyTransport replaceWithSilentNode(String name) throws IOException {
+    var silent = NettyTransport.start(TransportSettings.forLoopback("home", name, name));
+    silent.registerRequestHandler(Action.SEARCH, (_, _) -> new CompletableFuture<>());
+    NodeInfo.Builder node = metadata.getState().nodes().get(name).toBuilder();
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addNodes(node.setTransportAddress(silent.getLocalPeer().address())));
+    return silent;
+  }
+
   public void activateLatestLevel() {
+    setFeatureLevel(FeatureLevel.LATEST);
+  }
+
+  public void setFeatureLevel(FeatureLevel level) {
     metadata.applyDelta(
         MetadataDelta.newBuilder()
             .setCluster(
-                metadata.getState().cluster().toBuilder()
-                    .setFeatureLevel(FeatureLevel.LATEST.getNumber())));
+                metadata.getState().cluster().toBuilder().setFeatureLevel(level.getNumber())));
   }
 
   public Copy getCopy(String node, long uuid) {

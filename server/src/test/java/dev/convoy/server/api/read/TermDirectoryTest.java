@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -208,8 +209,8 @@ class TermDirectoryTest {
     CopyCoverage coverage = directory.getCoverage();
     assertThat(
             new SummarySet(coverage, () -> List.of(coverage.findSummary(shardId)))
-                .listMatches(matches))
-        .isNull();
+                .listMatches(matches, BitSet.valueOf(new long[] {1})))
+        .containsExactly(new TermMatches.Match(coverage.findSummary(shardId), TermMatches.UNKNOWN));
     assertThat(matches.mayMatch(shardId)).isTrue();
   }
 

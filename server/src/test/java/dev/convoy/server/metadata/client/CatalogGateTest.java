@@ -32,9 +32,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,32 @@ class CatalogGateTest {
     metadata.setCatalogLease(true);
 
     assertThat(status.join()).isEqualTo(200);
+  }
+
+  /** The executor runs no task, so a wait that has begun never ends. */
+  @Test
+  void readWaitsForAnElectionButIsRefusedAtOnceWithoutAControllerMajority() {
+    var router = new Router();
+    router.addSynchronous("GET", "/{target}", Privilege.READ, Set.of(), this::findIndex);
+    var gate = new CatalogGate(metadata, _ -> false, Duration.ofMinutes(1));
+    Executor stoppedExecutor = _ -> {};
+    Supplier<List<CompletableFuture<?>>> startReads =
+        () ->
+            List.of(
+                gate.admitRequest(router.findRoute("GET", "/orders"), null, stoppedExecutor),
+                CatalogBarrier.waitUntilCurrent(metadata, stoppedExecutor));
+    metadata.setCatalogStalenessNanos(Duration.ofHours(1).toNanos());
+    metadata.setCatalogLease(false);
+    assertThat(startReads.get()).noneMatch(CompletableFuture::isDone);
+
+    metadata.loseControllers();
+
+    assertThat(startReads.get())
+        .allMatch(CompletableFuture::isCompletedExceptionally)
+        .allSatisfy(
+            read ->
+                assertThat(read.exceptionNow())
+                    .hasMessageContaining("no majority of the controllers"));
   }
 
   @Test

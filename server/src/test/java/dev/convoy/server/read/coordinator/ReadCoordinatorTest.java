@@ -15,7 +15,6 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.server.api.read.DerivedSearches;
 import dev.convoy.server.api.read.ReadCluster;
@@ -25,12 +24,10 @@ import dev.convoy.server.api.read.ReadClusterTestCase;
 import dev.convoy.server.copy.ShardService.State;
 import dev.convoy.server.read.local.Preference;
 import dev.convoy.server.read.local.ReadExecutor;
+import dev.convoy.server.read.local.ReadMetrics;
 import dev.convoy.server.read.local.ShardTarget;
 import dev.convoy.server.read.local.SlowStart;
 import dev.convoy.server.runtime.TestRuntime;
-import dev.convoy.transport.Action;
-import dev.convoy.transport.NettyTransport;
-import dev.convoy.transport.TransportSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -88,14 +85,14 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
 
   @Test
   void hedgesAroundNodeThatNeverAnswers() throws IOException {
-    try (var _ = replaceWithSilentNode("b")) {
+    try (var _ = cluster.replaceWithSilentNode("b")) {
       assertThat(searchStream("timeout=10m").listHitIds()).containsExactly("first");
     }
   }
 
   @Test
   void repeatsHedgeUntilAnotherCopyIsFreshEnough() throws IOException {
-    try (var _ = replaceWithSilentNode("b")) {
+    try (var _ = cluster.replaceWithSilentNode("b")) {
       cluster.listCopies(1).forEach(copy -> copy.stalenessNanos = TimeUnit.SECONDS.toNanos(4));
       CompletableFuture<Response> response = startSearch("timeout=10m&max_staleness=0");
       Copy copy = cluster.getCopy("c", 1);
@@ -156,16 +153,6 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
     }
   }
 
-  private NettyTransport replaceWithSilentNode(String name) throws IOException {
-    var silent = NettyTransport.start(TransportSettings.forLoopback("home", name, name));
-    silent.registerRequestHandler(Action.SEARCH, (_, _) -> new CompletableFuture<>());
-    NodeInfo.Builder node = cluster.metadata.getState().nodes().get(name).toBuilder();
-    cluster.metadata.applyDelta(
-        MetadataDelta.newBuilder()
-            .addNodes(node.setTransportAddress(silent.getLocalPeer().address())));
-    return silent;
-  }
-
   @Test
   void reportsCorruptCopyAndReadsAnother() throws IOException {
     cluster.rollOver(2);
@@ -180,7 +167,10 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
             });
     assertThat(cluster.sendRequest("b", "GET /events/_search", "").listHitIds())
         .containsExactly("first", "second");
-    assertThat(copy.reportedFailures).containsExactly(corruption);
+    // On a busy machine the failover can stall. Its hedge asks the corrupt copy again.
+    assertThat(copy.reportedFailures)
+        .containsOnly(corruption)
+        .hasSizeLessThanOrEqualTo(1 + (int) cluster.sumCounter(ReadMetrics.Counter.HEDGES));
   }
 
   @Test

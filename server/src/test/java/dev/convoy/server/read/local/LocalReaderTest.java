@@ -23,7 +23,18 @@ class LocalReaderTest {
                 metadata.getState().indices().get(1L).toBuilder()
                     .setRetainedDeletion(RetainedDeletion.getDefaultInstance())));
     // The refusal precedes every use of a copy, a snapshot or a thread.
-    var reader = new LocalReader("home-0", metadata, null, null, null, null, null, null);
+    var reader =
+        new LocalReader(
+            "home-0",
+            metadata,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            new CopyAdmission("home-0"),
+            null);
     var target = ShardTarget.ofAnyCopy(new ShardId(1, 0));
     var requirements =
         new ReadRequirements(FreshnessPromise.NONE, new Pin(new UUID(0, 1), Duration.ofMinutes(1)));

@@ -45,7 +45,7 @@ class ShardSetTest {
   @BeforeEach
   void createGenerations(@TempDir Path root) throws IOException {
     cluster = new ReadCluster(root);
-    setFeatureLevel(FeatureLevel.BRANCHES);
+    cluster.setFeatureLevel(FeatureLevel.LATEST);
     directory =
         new TermDirectory(
             root.resolve("terms"),
@@ -89,7 +89,7 @@ class ShardSetTest {
 
   @Test
   void initialFeatureLevelListsEveryShard() {
-    setFeatureLevel(FeatureLevel.INITIAL);
+    cluster.setFeatureLevel(FeatureLevel.INITIAL);
     cluster.getCopy("b", 2).accessCount.set(0);
     assertThat(searchRange(ONLY_B).listHitIds()).containsExactly("d5", "d6");
     assertThat(cluster.getCopy("b", 2).accessCount).hasPositiveValue();
@@ -186,14 +186,6 @@ class ShardSetTest {
 
   private void placeOnlyOnNodeA(long uuid) {
     cluster.metadata.setPrimary(uuid, 1, "a");
-  }
-
-  private void setFeatureLevel(FeatureLevel level) {
-    cluster.metadata.applyDelta(
-        MetadataDelta.newBuilder()
-            .setCluster(
-                cluster.metadata.getState().cluster().toBuilder()
-                    .setFeatureLevel(level.getNumber())));
   }
 
   private static String formatCheckpoint(long uuid, long end) {
