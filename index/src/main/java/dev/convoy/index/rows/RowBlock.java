@@ -96,6 +96,10 @@ public final class RowBlock {
     return seqNos.getValue(Objects.checkIndex(row, rowCount));
   }
 
+  public void copySeqNos(long[] target) {
+    seqNos.copyTo(target, rowCount);
+  }
+
   public Row readRow(int row) {
     try {
       return decodeRow(row);
@@ -142,16 +146,23 @@ public final class RowBlock {
    */
   public void visitField(
       Mapping mapping, MappedField field, IntConsumer rowListener, FieldVisitor visitor) {
-    var reader = new FieldReader(mapping, field, visitor);
-    for (int row = 0; row < rowCount; row++) {
-      rowListener.accept(row);
-      reader.visitRow(row);
-    }
+    visitField(mapping, field, 0, rowCount, rowListener, visitor);
   }
 
-  /** Visits the values of {@code field} in one row. */
-  public void visitField(Mapping mapping, MappedField field, int row, FieldVisitor visitor) {
-    new FieldReader(mapping, field, visitor).visitRow(Objects.checkIndex(row, rowCount));
+  /** The same for the rows from {@code from} up to {@code to}. */
+  public void visitField(
+      Mapping mapping,
+      MappedField field,
+      int from,
+      int to,
+      IntConsumer rowListener,
+      FieldVisitor visitor) {
+    Objects.checkFromToIndex(from, to, rowCount);
+    try {
+      new FieldReader(mapping, field, visitor).visitRows(from, to, rowListener);
+    } catch (IndexOutOfBoundsException | DateTimeException malformed) {
+      throw createError(malformed);
+    }
   }
 
   /** Returns the predictor of the sequence numbers. */
@@ -275,7 +286,10 @@ public final class RowBlock {
   }
 
   private Edge[] getShape(int row) {
-    int index = (int) shapeIndexes.getValue(row);
+    return resolveShape((int) shapeIndexes.getValue(row));
+  }
+
+  private Edge[] resolveShape(int index) {
     return index < 0 ? localShapes.get(~index) : dictionary.getShape(index);
   }
 
@@ -338,6 +352,10 @@ public final class RowBlock {
 
   /** Converts the values of one field, and skips those of the others without decoding them. */
   private final class FieldReader {
+    private static final int SHAPE_SLOT_COUNT = 16;
+
+    private final int[] shapesBySlot = new int[SHAPE_SLOT_COUNT];
+    private final int[] @Nullable [] columnsBySlot = new int[SHAPE_SLOT_COUNT][];
     private final Mapping mapping;
     private final MappedField field;
     private final FieldVisitor visitor;
@@ -354,22 +372,41 @@ public final class RowBlock {
       }
     }
 
-    void visitRow(int row) {
-      converter.startDocument();
-      try {
-        Edge[] shape = enterRow(row);
-        for (int index = 0; index < shape.length - 1; index++) {
-          int column = shape[index].column();
-          int valueIndex = valueIndexes[column]++;
-          Binding binding = bindingsByColumn[column];
-          if (binding != null) {
-            visitValue(binding, getValues(column), valueIndex);
+    void visitRows(int from, int to, IntConsumer rowListener) {
+      long[] shapes = new long[rowCount];
+      shapeIndexes.copyTo(shapes, rowCount);
+      int[] nextValueIndexes = new int[valuesByColumn.length];
+      for (int row = 0; row < to; row++) {
+        if (row >= from) {
+          rowListener.accept(row);
+          converter.startDocument();
+        }
+        for (int column : listColumns((int) shapes[row])) {
+          int valueIndex = nextValueIndexes[column]++;
+          if (row >= from) {
+            visitValue(requireNonNull(bindingsByColumn[column]), getValues(column), valueIndex);
           }
         }
-        nextRow = row + 1;
-      } catch (IndexOutOfBoundsException | DateTimeException malformed) {
-        throw createError(malformed);
       }
+    }
+
+    /** Returns the column of each value that a row of the shape has in the field. */
+    private int[] listColumns(int shapeIndex) {
+      int slot = shapeIndex & (SHAPE_SLOT_COUNT - 1);
+      int[] columns = columnsBySlot[slot];
+      if (columns == null || shapesBySlot[slot] != shapeIndex) {
+        Edge[] shape = resolveShape(shapeIndex);
+        columns = new int[shape.length];
+        int count = 0;
+        for (int index = 0; index < shape.length - 1; index++) {
+          columns[count] = shape[index].column();
+          count += bindingsByColumn[columns[count]] == null ? 0 : 1;
+        }
+        columns = Arrays.copyOf(columns, count);
+        columnsBySlot[slot] = columns;
+        shapesBySlot[slot] = shapeIndex;
+      }
+      return columns;
     }
 
     private void visitValue(Binding binding, Values values, int index) {

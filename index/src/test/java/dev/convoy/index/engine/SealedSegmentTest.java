@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.document.Operation;
+import dev.convoy.index.engine.column.ArrayAssertions;
 import dev.convoy.index.engine.column.BlockImpacts;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
@@ -19,6 +20,7 @@ import dev.convoy.index.engine.segment.SealedSegment;
 import dev.convoy.index.engine.segment.SealedSegmentWriter;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentName;
+import dev.convoy.index.engine.segment.encoding.PagePool;
 import dev.convoy.index.rows.Row;
 import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.model.Branch;
@@ -93,6 +95,41 @@ final class SealedSegmentTest {
     sealingAndResealingPreserveTheKeptDocuments(seed, sortField);
     byte[] file = Files.readAllBytes(sealedSegments.getLast().getName().resolvePath(directory));
     assertThat(file[file.length - 3 * Integer.BYTES]).isEqualTo((byte) 1);
+  }
+
+  /** With 256 KiB, the pool takes only arrays of one page, and keeps evicting them. */
+  @ParameterizedTest
+  @CsvSource({
+    "0,,0",
+    "0,,262144",
+    "0,,67108864",
+    "2,key,262144",
+    "2,key,67108864",
+    "1,tag,67108864"
+  })
+  void derivedAndPooledColumnsEqualTheirSources(long seed, String sortField, long poolBytes)
+      throws IOException {
+    writeHotSegments(seed, 2, 7000);
+    Map<String, List<Object>> expected = describeColumns(hotSegments, _ -> false);
+    SealedSegment sealed = sealSources(hotSegments, this::readHotRow, _ -> false, sortField);
+    PagePool.configurePool(poolBytes);
+    try {
+      assertThat(sealed.getSeqNos().isDerived()).isTrue();
+      assertThat(sealed.findColumn("location").values().isDerived()).isEqualTo(seed % 2 == 0);
+      for (int round = 0; round < 2; round++) {
+        assertThat(describeColumns(List.of(sealed), _ -> false)).isEqualTo(expected);
+        for (String field : sealed.listFields()) {
+          Column column = sealed.findColumn(field);
+          ArrayAssertions.assertScannerReturns(
+              column.values(),
+              IntStream.range(0, column.documents().valueCount())
+                  .mapToLong(column.values()::get)
+                  .toArray());
+        }
+      }
+    } finally {
+      PagePool.configurePool(64 << 20);
+    }
   }
 
   @Test

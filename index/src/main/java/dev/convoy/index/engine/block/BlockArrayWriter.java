@@ -2,6 +2,7 @@ package dev.convoy.index.engine.block;
 
 import static dev.convoy.index.engine.block.BlockArray.BLOCK_SIZE;
 
+import dev.convoy.index.engine.segment.encoding.PooledArray;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.LongArrayList;
+import org.apache.lucene.util.packed.PackedInts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +105,8 @@ public record BlockArrayWriter(BlockFileWriter output, ByteWriter header) {
     private BlockList.@Nullable Writer blocks;
 
     private int count;
+    private long minimum = Long.MAX_VALUE;
+    private long maximum = Long.MIN_VALUE;
     private boolean isPacked;
 
     private Appender(BlockArrayWriter arrays, int encoding, int modulus, boolean isBuffered) {
@@ -135,9 +139,15 @@ public record BlockArrayWriter(BlockFileWriter output, ByteWriter header) {
               ? BlockArray.GAPS
               : encoding;
       arrays.header.writeVarLong(count);
-      arrays.header.writeByte(finalEncoding);
       if (encoding != BlockArray.VALUES) {
+        arrays.header.writeByte(finalEncoding);
         arrays.header.writeVarLong(modulus);
+      } else if (count < PooledArray.MIN_LENGTH || arrays.output.getVersion() == 1) {
+        arrays.header.writeByte(BlockArray.VALUES);
+      } else {
+        arrays.header.writeByte(BlockArray.BOUNDED_VALUES);
+        arrays.header.writeZigZag(minimum);
+        arrays.header.writeByte(PackedInts.unsignedBitsRequired(maximum - minimum));
       }
       Objects.requireNonNull(blocks).finishList(arrays.header);
       if (finalEncoding == BlockArray.INDEXED_GAPS) {
@@ -147,6 +157,10 @@ public record BlockArrayWriter(BlockFileWriter output, ByteWriter header) {
 
     private void writeBlock(long[] blockValues) throws IOException {
       firstElements.add(blockValues[0]);
+      for (int index = 0; encoding == BlockArray.VALUES && index < blockValues.length; index++) {
+        minimum = Math.min(minimum, blockValues[index]);
+        maximum = Math.max(maximum, blockValues[index]);
+      }
       block.truncate(0);
       if (isPacked) {
         IntegerLists.writePackedList(blockValues, block);

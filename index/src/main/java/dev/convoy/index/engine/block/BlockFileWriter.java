@@ -57,6 +57,10 @@ public final class BlockFileWriter implements Closeable {
     return (int) (checksum.getValue() ^ fileOffset);
   }
 
+  int getVersion() {
+    return version;
+  }
+
   public long getPosition() {
     return position;
   }

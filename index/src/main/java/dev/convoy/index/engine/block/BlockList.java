@@ -23,8 +23,11 @@ public record BlockList(BlockFile file, int blockCount, IntegerColumn offsets) {
     return file.readBlock(getOffset(index), offsets.getValue(index + 1));
   }
 
-  /** Reads and verifies up to {@code maxCount} blocks from {@code first} on, in one read. */
-  List<ByteReader> readBlocks(int first, int maxCount, BytesRefBuilder buffer) {
+  /**
+   * Reads and verifies up to {@code maxCount} blocks from {@code first} on, in one read. They are
+   * valid until {@code buffer} is used again.
+   */
+  public List<ByteReader> readBlocks(int first, int maxCount, BytesRefBuilder buffer) {
     int count = Math.min(maxCount, blockCount - Objects.checkIndex(first, blockCount));
     long[] boundaries = new long[count + 1];
     Arrays.setAll(boundaries, index -> offsets.getValue(first + index));

@@ -6,7 +6,9 @@ import dev.convoy.index.engine.block.Decoded;
 import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RankBitmap;
+import dev.convoy.index.engine.segment.encoding.PooledArray;
 import dev.convoy.model.CorruptDataException;
+import java.lang.ref.WeakReference;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
@@ -15,22 +17,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ordinals of a single-valued keyword field that has no column in a sealed segment. A few are
- * looked up from the rows. For a scan, one pass over the postings rebuilds the column in the cache.
+ * looked up from the rows. For a scan, one pass over the postings rebuilds the column in the page
+ * pool, or else in the cache.
  */
 final class DerivedOrdinals implements LongArray {
-  /** This many lookups cost about as much as rebuilding the column of a large segment. */
-  private static final int MAX_LOOKUP_COUNT = 1024;
+  /** A lookup costs about as much as rebuilding this many ordinals. */
+  private static final int VALUES_PER_LOOKUP = 1024;
+
+  /** One page of hits, whose rows are read anyway, rebuilds nothing. */
+  private static final int MIN_LOOKUP_COUNT = 32;
 
   private final SealedTerms terms;
   private final DocumentIndex documents;
   private final IntFunction<BytesRef> rows;
+  private final @Nullable PooledArray pool;
   private final CachedBlocks<Ordinals> column;
+
+  /** Serves the scans that waited while the pool was filled. Guarded by this. */
+  private WeakReference<@Nullable Ordinals> pooledColumn =
+      new WeakReference<@Nullable Ordinals>(null);
 
   /** The lookups since the column was last built. A lost update only delays the next build. */
   private int lookupCount;
 
   /** {@code documents} must not be a list. {@code rows} returns the term of a document. */
-  DerivedOrdinals(SealedTerms terms, DocumentIndex documents, IntFunction<BytesRef> rows) {
+  DerivedOrdinals(
+      SealedTerms terms,
+      DocumentIndex documents,
+      IntFunction<BytesRef> rows,
+      @Nullable PooledArray pool) {
+    this.pool = pool;
     this.terms = terms;
     this.documents = documents;
     this.rows = rows;
@@ -74,8 +90,7 @@ final class DerivedOrdinals implements LongArray {
             target[offset + index] = lookUpOrdinal(from + index);
           }
         } else {
-          BitUnpacker.unpackValues(
-              built.bytes, (long) from * built.width, built.width, 0L, target, offset, count);
+          built.copyRange(from, count, target, offset);
         }
       }
 
@@ -94,8 +109,14 @@ final class DerivedOrdinals implements LongArray {
   }
 
   /** Fields of {@code width} bits, followed by a spare word. */
-  private record Ordinals(byte[] bytes, int width) {
-    long get(int index) {
+  private record Ordinals(byte[] bytes, int width) implements LongArray {
+    @Override
+    public void copyRange(int from, int count, long[] target, int offset) {
+      BitUnpacker.unpackValues(bytes, (long) from * width, width, 0L, target, offset, count);
+    }
+
+    @Override
+    public long get(int index) {
       long bit = (long) index * width;
       return ((long) BitUtil.VH_LE_LONG.get(bytes, (int) (bit >>> 3)) >>> (bit & 7))
           & ((1L << width) - 1);
@@ -115,7 +136,7 @@ final class DerivedOrdinals implements LongArray {
       return false;
     }
     lookupCount += count;
-    return lookupCount <= MAX_LOOKUP_COUNT;
+    return lookupCount <= Math.max(MIN_LOOKUP_COUNT, documents.valueCount() / VALUES_PER_LOOKUP);
   }
 
   private int lookUpOrdinal(int index) {
@@ -130,7 +151,16 @@ final class DerivedOrdinals implements LongArray {
 
   /** The lock keeps concurrent scans from building one column each. */
   private synchronized Ordinals getColumn() {
-    return column.getBlock(0);
+    if (pool == null) {
+      return column.getBlock(0);
+    }
+    Ordinals ordinals = pooledColumn.get();
+    if (ordinals == null) {
+      ordinals = buildColumn().value();
+      pooledColumn = new WeakReference<>(ordinals);
+    }
+    pool.loadPages(ordinals);
+    return ordinals;
   }
 
   private Decoded<Ordinals> buildColumn() {

@@ -28,17 +28,21 @@ final class SealedColumnWriter {
   /** A narrower number is always repeated as a column. */
   private static final int MAX_NARROW_BITS = 20;
 
-  /** Wider ordinals are rebuilt from the postings. They belong to identifiers. */
-  private static final double MAX_ORDINAL_BITS = 18.5;
+  /** Wider ordinals are rebuilt from the postings. See journal/values-stored-once.md. */
+  private static final double MAX_ORDINAL_BITS = 8.5;
 
-  /** The same limit in version 1, which also omits wide numbers. */
-  private static final int MAX_NARROW_ORDINAL_BITS = 12;
+  /** Rebuilding takes up to 3 bytes of heap per value, which is a tenth of what writing takes. */
+  private static final int MAX_DERIVED_COUNT = 1 << 24;
 
-  /** Bounds the heap of a rebuilt column at 11 MB. */
-  private static final int MAX_DERIVED_COUNT = 1 << 22;
+  // The same limits in version 1, whose first readers have no pool for rebuilt columns.
+  private static final int MAX_FIRST_ORDINAL_BITS = 12;
+  private static final int MAX_FIRST_DERIVED_COUNT = 1 << 22;
 
   /** A wide field is repeated too if scanning the rows would read this many times its bytes. */
   private static final int MAX_SCAN_AMPLIFICATION = 8;
+
+  /** Beside larger rows, a column of sequence numbers takes at most 2% of the file. */
+  private static final int MAX_SCANNED_ROW_BYTES = 128;
 
   /** Integers of a smaller span are rarely identifiers, and are searched by a scan. */
   private static final long MIN_INDEXED_SPAN = 1L << MAX_NARROW_BITS;
@@ -88,7 +92,10 @@ final class SealedColumnWriter {
     return maxValueCount;
   }
 
-  /** Lists the written fields whose values are only in the rows. */
+  /**
+   * Lists the written fields whose values are only in the rows, except the sequence numbers, which
+   * the comparison of the rows covers.
+   */
   List<String> listRowFields() {
     return rowFields;
   }
@@ -229,7 +236,7 @@ final class SealedColumnWriter {
       } else {
         DecimalScale.writeTo(header, decimalScale);
       }
-    } else if (field.getType() != ColumnType.KEYWORD) {
+    } else if (field.getType() != ColumnType.KEYWORD && field.getType() != ColumnType.SEQ_NO) {
       rowFields.add(field.getName());
     }
     return hasValues;
@@ -240,18 +247,20 @@ final class SealedColumnWriter {
       return false;
     }
     return switch (field.getType()) {
-      case NUMERIC, GEO_POINT -> !writesSearchIndexes && !isWorthRepeating(rowBytes);
+      case NUMERIC -> !writesSearchIndexes && !isWorthRepeating(rowBytes);
+      case GEO_POINT -> !isWorthRepeating(rowBytes);
+      case SEQ_NO -> writesSearchIndexes && rowBytes <= (long) MAX_SCANNED_ROW_BYTES * maxDoc;
       case KEYWORD -> !field.getName().equals(ColumnSet.ID_FIELD) && isWorthDeriving(codes);
-      case INTEGRAL, SEQ_NO, TEXT -> false;
+      case INTEGRAL, TEXT -> false;
     };
   }
 
   /** {@link DerivedOrdinals} reads all terms for a scan, so they must be fewer than the values. */
   private boolean isWorthDeriving(long[] ordinals) {
-    return buffer.count <= MAX_DERIVED_COUNT
+    return buffer.count <= (writesSearchIndexes ? MAX_DERIVED_COUNT : MAX_FIRST_DERIVED_COUNT)
         && ColumnFormat.prefersBitmap(buffer, maxDoc)
         && BlockArrayWriter.estimateBitsPerValue(ordinals, buffer.count)
-            > (writesSearchIndexes ? MAX_ORDINAL_BITS : MAX_NARROW_ORDINAL_BITS)
+            > (writesSearchIndexes ? MAX_ORDINAL_BITS : MAX_FIRST_ORDINAL_BITS)
         && Arrays.stream(ordinals, 0, buffer.count).allMatch(ordinal -> ordinal < buffer.count / 2);
   }
 

@@ -25,7 +25,6 @@ import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -33,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The row blocks of a sealed segment. A document's number is the index of its row. Thread-safe. */
 final class SealedRows {
+  private static final int VERIFIED_BLOCKS_PER_READ = 16;
   private static final int BLOCK_HEAP_BASE_BYTES = 128;
   private static final int MAPPING_HEAP_BYTES_PER_FIELD = 256;
 
@@ -107,9 +107,11 @@ final class SealedRows {
     throw file.createError("row block " + blockIndex + " lacks seqNo " + seqNo);
   }
 
-  /** Returns the only value that {@code document} has in the numeric field {@code name}. */
+  /** Returns the sequence number of {@code document}, or its only value in a numeric field. */
   long readNumber(String name, int document) {
-    return collectValue(name, document).values[0];
+    return name.equals(ShardSnapshot.SEQ_NO_FIELD)
+        ? readSeqNo(document)
+        : collectValue(name, document).values[0];
   }
 
   /** Like {@link #readNumber}, for a keyword field. */
@@ -121,59 +123,72 @@ final class SealedRows {
     Mapping mapping = readMapping();
     int blockIndex = findBlock(document);
     RowBlock block = getBlock(blockIndex);
-    var collector = new ValueCollector(1);
+    var collector = new ValueCollector(new long[1]);
+    int row = document - getFirstRow(blockIndex);
     synchronized (block) {
-      block.visitField(
-          mapping, getField(mapping, name), document - getFirstRow(blockIndex), collector);
+      block.visitField(mapping, getField(mapping, name), row, row + 1, _ -> {}, collector);
     }
     return collector;
   }
 
-  /** Like {@link #readNumber} for scans: it decodes and caches the field for a block at a time. */
-  IntToLongFunction openNumbers(String name) {
+  /** Does for a range of rows what {@link #readNumber} does. */
+  @FunctionalInterface
+  interface NumberDecoder {
+    /** Sets the element of each row that has a value. */
+    void decodeRows(RowBlock block, int from, int to, long[] values);
+  }
+
+  NumberDecoder openDecoder(String name) {
+    if (name.equals(ShardSnapshot.SEQ_NO_FIELD)) {
+      return (block, from, to, values) -> {
+        if (to - from == 1) {
+          values[from] = block.getSeqNo(from);
+        } else {
+          block.copySeqNos(values);
+        }
+      };
+    }
     Mapping mapping = readMapping();
     MappedField field = getField(mapping, name);
-    var numbers =
-        new CachedBlocks<long[]>(
-            blocks,
-            1 + field.ordinal(),
-            blockIndex -> {
-              RowBlock block = openBlock(blocks.readBlock(blockIndex));
-              var collector = new ValueCollector(block.getRowCount());
-              block.visitField(mapping, field, row -> collector.row = row, collector);
-              return new Decoded<>(collector.values, (long) Long.BYTES * block.getRowCount());
-            });
-    return document -> {
-      int blockIndex = findBlock(document);
-      return numbers.getBlock(blockIndex)[document - getFirstRow(blockIndex)];
+    return (block, from, to, values) -> {
+      var collector = new ValueCollector(values);
+      block.visitField(mapping, field, from, to, row -> collector.row = row, collector);
     };
   }
 
-  /**
-   * Returns whether the first {@code count} rows have the values of {@code column} in the
-   * single-valued numeric field {@code name}, or as their sequence numbers. Bypasses the cache.
-   */
-  boolean hasValues(String name, LongArray column, int count) {
-    Mapping mapping = readMapping();
-    MappedField field = name.equals(ShardSnapshot.SEQ_NO_FIELD) ? null : getField(mapping, name);
+  /** The first {@code count} rows must have {@code expected} in the numeric field {@code name}. */
+  record Expectation(String name, LongArray expected, int count) {}
+
+  /** Returns the name of a field whose values the rows do not reproduce, or null. */
+  @Nullable String findMismatch(List<Expectation> expectations) {
+    List<NumberDecoder> decoders =
+        expectations.stream().map(entry -> openDecoder(entry.name)).toList();
     long[] expected = new long[RowBlockWriter.MAX_ROW_COUNT];
-    var collector = new ValueCollector(RowBlockWriter.MAX_ROW_COUNT);
-    for (int blockIndex = 0; getFirstRow(blockIndex) < count; blockIndex++) {
-      RowBlock block = openBlock(blocks.readBlock(blockIndex));
-      int length = Math.min(block.getRowCount(), count - getFirstRow(blockIndex));
-      column.copyRange(getFirstRow(blockIndex), length, expected, 0);
-      // A row without a value must not pass with an earlier block's.
-      Arrays.setAll(
-          collector.values,
-          row -> field == null && row < length ? block.getSeqNo(row) : ~expected[row]);
-      if (field != null) {
-        block.visitField(mapping, field, row -> collector.row = row, collector);
-      }
-      if (!Arrays.equals(expected, 0, length, collector.values, 0, length)) {
-        return false;
+    long[] actual = new long[RowBlockWriter.MAX_ROW_COUNT];
+    var buffer = new BytesRefBuilder();
+    for (int blockIndex = 0; blockIndex < blocks.blockCount() && !decoders.isEmpty(); ) {
+      for (ByteReader bytes : readBlocks(blockIndex, VERIFIED_BLOCKS_PER_READ, buffer)) {
+        RowBlock block = openBlock(blockIndex, bytes);
+        int firstRow = getFirstRow(blockIndex++);
+        for (int index = 0; index < decoders.size(); index++) {
+          Expectation entry = expectations.get(index);
+          int length = Math.clamp(entry.count - firstRow, 0, block.getRowCount());
+          entry.expected.copyRange(Math.min(firstRow, entry.count), length, expected, 0);
+          // A row without a value must not pass with an earlier block's.
+          Arrays.setAll(actual, row -> ~expected[row]);
+          decoders.get(index).decodeRows(block, 0, block.getRowCount(), actual);
+          if (!Arrays.equals(expected, 0, length, actual, 0, length)) {
+            return entry.name;
+          }
+        }
       }
     }
-    return true;
+    return null;
+  }
+
+  /** See {@link BlockList#readBlocks}. */
+  List<ByteReader> readBlocks(int first, int maxCount, BytesRefBuilder buffer) {
+    return blocks.readBlocks(first, maxCount, buffer);
   }
 
   private MappedField getField(Mapping mapping, String name) {
@@ -184,11 +199,11 @@ final class SealedRows {
     return field;
   }
 
-  private int getFirstRow(int blockIndex) {
+  int getFirstRow(int blockIndex) {
     return (int) firstRows.getValue(blockIndex);
   }
 
-  private int findBlock(int document) {
+  int findBlock(int document) {
     // The lower bound is exact unless an earlier block ended early.
     int low = document / RowBlockWriter.MAX_ROW_COUNT;
     int high = document < getFirstRow(low + 1) ? low : blocks.blockCount() - 1;
@@ -209,7 +224,7 @@ final class SealedRows {
     WeakReference<RowBlock> reference = stored.openBlock;
     RowBlock block = reference == null ? null : reference.get();
     if (block == null) {
-      block = openBlock(stored.bytes);
+      block = openBlock(blockIndex, stored.bytes);
       stored.openBlock = new WeakReference<>(block);
     }
     return block;
@@ -220,10 +235,14 @@ final class SealedRows {
     return new Decoded<>(new StoredBlock(bytes), (long) BLOCK_HEAP_BASE_BYTES + bytes.remaining());
   }
 
-  private RowBlock openBlock(ByteReader bytes) {
+  RowBlock openBlock(int blockIndex, ByteReader bytes) {
     RowDictionary dictionary =
         file.decodeHeader(SealedSections.ROW_DICTIONARY, UNNAMED, SealedRows::decodeDictionary);
-    return new RowBlock(dictionary, bytes.array(), 0, bytes.remaining());
+    var block = new RowBlock(dictionary, bytes.array(), bytes.position(), bytes.remaining());
+    if (block.getRowCount() != getFirstRow(blockIndex + 1) - getFirstRow(blockIndex)) {
+      throw file.createError("row block " + blockIndex + " has " + block.getRowCount() + " rows");
+    }
+    return block;
   }
 
   private static Decoded<RowDictionary> decodeDictionary(ByteReader header) {
@@ -249,8 +268,8 @@ final class SealedRows {
     final long[] values;
     int row;
 
-    ValueCollector(int rowCount) {
-      values = new long[rowCount];
+    ValueCollector(long[] values) {
+      this.values = values;
     }
 
     @Override

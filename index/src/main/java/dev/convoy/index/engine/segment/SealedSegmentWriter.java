@@ -237,6 +237,7 @@ public final class SealedSegmentWriter {
             RowVerifier.checkRow(segment.readRow(document).equals(expected), expected);
           });
     }
+    List<SealedRows.Expectation> expectations = new ArrayList<>();
     for (String field : columns.listRowFields()) {
       order.collectField(field).loadValues(buffer);
       buffer.sortByDocument(order.getDocumentCount());
@@ -246,13 +247,15 @@ public final class SealedSegmentWriter {
     }
     for (String field : List.of(ColumnSet.TIMESTAMP_FIELD, ShardSnapshot.SEQ_NO_FIELD)) {
       Column column = segment.findColumn(field);
-      if (column != null && column.values() instanceof HitValues values) {
-        checkField(
-            field,
-            segment
-                .getRows()
-                .hasValues(field, values.openScanner(), column.documents().valueCount()));
+      if (column != null && column.values() instanceof HitValues values && values.isStored()) {
+        expectations.add(
+            new SealedRows.Expectation(
+                field, values.openScanner(), column.documents().valueCount()));
       }
+    }
+    String mismatch = segment.getRows().findMismatch(expectations);
+    if (mismatch != null) {
+      checkField(mismatch, false);
     }
   }
 

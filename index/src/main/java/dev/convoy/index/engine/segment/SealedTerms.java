@@ -36,7 +36,7 @@ final class SealedTerms implements InvertedIndex {
   private final byte[] headerBytes;
   private final int separatorsStart;
   private final TermFilter filter;
-  private final BlockArray documents;
+  private final LongArray documents;
   private final @Nullable LongArray positions;
 
   /** Set before the instance is published. */
@@ -59,10 +59,11 @@ final class SealedTerms implements InvertedIndex {
     headerBytes = header.array();
     separatorsStart = header.skip(header.readVarInt());
     filter = new TermFilter(BlockArray.read(file, header), header.readVarInt());
-    documents = BlockArray.read(file, header);
-    positions = hasPositions ? BlockArray.read(file, header) : null;
+    BlockArray postings = BlockArray.read(file, header);
+    documents = postings.withPool();
+    positions = hasPositions ? BlockArray.readPooled(file, header) : null;
     if (blocks.blockCount() != Math.ceilDiv(statistics.termCount(), BLOCK_SIZE)
-        || documents.getLength() != statistics.sumTotalTermFreq()) {
+        || postings.getLength() != statistics.sumTotalTermFreq()) {
       throw file.createError("the terms or postings of a field contradict its " + statistics);
     }
     cachedBlocks = new CachedBlocks<>(blocks, 0, this::decodeBlock);
@@ -160,7 +161,8 @@ final class SealedTerms implements InvertedIndex {
   private Decoded<TermBlock> decodeBlock(int blockIndex) {
     ByteReader block = blocks.readBlock(blockIndex);
     int count = Math.min(BLOCK_SIZE, statistics.termCount() - blockIndex * BLOCK_SIZE);
-    int[] postingOffsets = readOffsets(block, block.readVarInt(), count, documents.getLength());
+    int[] postingOffsets =
+        readOffsets(block, block.readVarInt(), count, statistics.sumTotalTermFreq());
     IntegerColumn repeatCounts = IntegerLists.readList(block, count);
     int[] termOffsets = readOffsets(block, 0, count, count * IndexWriter.MAX_TERM_LENGTH);
     IntegerColumn prefixLengths = IntegerLists.readList(block, count);

@@ -21,8 +21,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Off-heap frames for the verified pages of all mapped segments of the process. The kernel never
- * fills a frame from a segment file, so a page is verified once and then read in place.
+ * Off-heap frames for the verified pages of all mapped segments of the process, and for the {@link
+ * PooledArray}s of sealed ones. The kernel never fills a frame from a segment file, so a page is
+ * verified once and then read in place.
  *
  * <p>Readers take no lock and write nothing. They read a page's entry, then its frame, and discard
  * the bytes unless {@link PageTable#isCurrent} still finds that entry. An entry holds the frame's
@@ -70,7 +71,12 @@ public final class PagePool {
     private final long[] entries;
     private boolean isClosed;
 
-    PageTable(int pageCount) {
+    /** Stays reachable while the pool holds a page. */
+    @SuppressWarnings("unused")
+    private final Object owner;
+
+    PageTable(int pageCount, Object owner) {
+      this.owner = owner;
       entries = new long[pageCount];
     }
 
@@ -153,6 +159,10 @@ public final class PagePool {
 
   public static long getUsedBytes() {
     return usedFrameCount * PAGE_BYTES;
+  }
+
+  static long getMaxFrameCount() {
+    return maxFrameCount;
   }
 
   static boolean hasFreeFrame() {

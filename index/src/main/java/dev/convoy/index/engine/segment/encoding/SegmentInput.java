@@ -166,7 +166,7 @@ public final class SegmentInput implements Closeable {
       int footerOffset = trailer.limit() - FOOTER_BYTES;
       SegmentOutput.READABLE_VERSIONS.checkVersion(trailer.getInt(footerOffset + Integer.BYTES));
       pageChecksums = new int[Math.ceilDiv(bodyLength, PAGE_BYTES)];
-      pooledPages = new PagePool.PageTable(pageChecksums.length);
+      pooledPages = new PagePool.PageTable(pageChecksums.length, path);
       missCosts = new short[pageChecksums.length];
       trailer.position(footerOffset - pageChecksums.length * Integer.BYTES);
       trailer.asIntBuffer().get(pageChecksums);

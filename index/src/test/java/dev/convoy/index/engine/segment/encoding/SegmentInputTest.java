@@ -97,7 +97,7 @@ class SegmentInputTest {
   @Test
   void closingReleasesAndOverwritesFrames() {
     PagePool.configurePool(4 * PAGE_BYTES);
-    var table = new PagePool.PageTable(2);
+    var table = new PagePool.PageTable(2, this);
     assertThat(table.tryLoadPage(1, frame -> frame.fill((byte) 7))).isTrue();
     assertThatThrownBy(() -> table.tryLoadPage(0, _ -> Objects.checkIndex(0, 0)))
         .isInstanceOf(IndexOutOfBoundsException.class);
