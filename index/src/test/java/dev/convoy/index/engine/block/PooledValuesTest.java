@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.index.engine.column.ArrayAssertions;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.segment.encoding.PagePool;
+import dev.convoy.index.engine.segment.encoding.PooledArray;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -106,6 +107,18 @@ final class PooledValuesTest {
     LongArray large = writeArray(moreValues, 0);
     scanArray(large, moreValues, 8);
     assertThat(PooledValues.isPooled(large, 0)).isFalse();
+  }
+
+  @Test
+  void derivedPageOutlastsStoredOnesButNotForever() throws IOException {
+    PagePool.configurePool(4 * FRAME_BYTES);
+    long[] values = new SplittableRandom(1).longs(8192).toArray();
+    var derived = new PooledArray(values.length, 0, Long.SIZE);
+    derived.loadPages(new LongArray.OfLongs(values));
+    for (int loadCount = 1; loadCount <= 16; loadCount++) {
+      scanArray(writeArray(values, 0), values, 4);
+      assertThat(derived.contains(0)).isEqualTo(loadCount <= 12);
+    }
   }
 
   @Test

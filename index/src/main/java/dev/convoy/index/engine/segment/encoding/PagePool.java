@@ -64,7 +64,7 @@ public final class PagePool {
 
   private static int lastSerialNumber;
 
-  private record Page(PageTable table, int index) {}
+  private record Page(PageTable table, int index, int remainingRounds) {}
 
   /** The entries of one file's pages. Thread-safe. */
   static final class PageTable {
@@ -96,6 +96,13 @@ public final class PagePool {
      * no frame is available. If {@code loader} throws, the page stays absent.
      */
     boolean tryLoadPage(int page, Consumer<MemorySegment> loader) {
+      return tryLoadPage(page, 0, loader);
+    }
+
+    /**
+     * The page returns to the end of the queue {@code extraRoundCount} times before its eviction.
+     */
+    boolean tryLoadPage(int page, int extraRoundCount, Consumer<MemorySegment> loader) {
       long address = acquireFrame();
       if (address == 0) {
         return false;
@@ -103,7 +110,7 @@ public final class PagePool {
       boolean isPublished = false;
       try {
         loader.accept(ADDRESS_SPACE.asSlice(address, PAGE_BYTES));
-        isPublished = tryPublishFrame(page, address);
+        isPublished = tryPublishFrame(new Page(this, page, extraRoundCount), address);
       } finally {
         if (!isPublished) {
           releaseFrame(address);
@@ -125,14 +132,14 @@ public final class PagePool {
       }
     }
 
-    private boolean tryPublishFrame(int page, long address) {
+    private boolean tryPublishFrame(Page page, long address) {
       synchronized (LOCK) {
-        if (isClosed || entries[page] != NO_ENTRY) {
+        if (isClosed || entries[page.index] != NO_ENTRY) {
           return false;
         }
         long entry = (long) ++lastSerialNumber << Integer.SIZE | address >>> PAGE_SHIFT;
-        RESIDENT_PAGES.put(entry, new Page(this, page));
-        ENTRY.setRelease(entries, page, entry);
+        RESIDENT_PAGES.put(entry, page);
+        ENTRY.setRelease(entries, page.index, entry);
         return true;
       }
     }
@@ -208,6 +215,11 @@ public final class PagePool {
 
   private static long evictOldestPage() {
     Map.Entry<Long, Page> oldest = RESIDENT_PAGES.firstEntry();
+    for (; oldest.getValue().remainingRounds > 0; oldest = RESIDENT_PAGES.firstEntry()) {
+      Page page = oldest.getValue();
+      RESIDENT_PAGES.putLast(
+          oldest.getKey(), new Page(page.table, page.index, page.remainingRounds - 1));
+    }
     var _ = tryEvictPage(oldest.getKey());
     return getAddress(oldest.getKey());
   }

@@ -26,6 +26,9 @@ public final class PooledArray {
   /** A wider field may not fit one load, unless it starts at a byte. */
   private static final int MAX_UNALIGNED_WIDTH = 57;
 
+  /** A derived page takes ten times as long to load as a stored one, so it stays longer. */
+  private static final int DERIVED_EXTRA_ROUND_COUNT = 3;
+
   private static final int MAX_POOL_SHARE_DIVISOR = 4;
   private static final ThreadLocal<byte[]> SCRATCH =
       ThreadLocal.withInitial(() -> new byte[(BATCH_SIZE + 2) * Long.BYTES]);
@@ -133,25 +136,23 @@ public final class PooledArray {
 
   /**
    * Counts a read of one block of {@code source} for the absent element {@code index}, and loads
-   * the page once that has paid for itself. A full pool admits no page for one or two scans.
+   * the page once that has paid for itself. A full pool admits no page for one scan.
    */
   public void recordMiss(int index, LongArray source, int blockLength) {
     int page = index / pageLength;
     int blockCount = Math.ceilDiv(getPageEnd(index) - page * pageLength, blockLength);
     int maxMissCount =
-        !PagePool.hasFreeFrame()
-            ? 3 * blockCount
-            : source.isDerived() ? blockCount / 4 : blockCount;
+        blockCount * (PagePool.hasFreeFrame() ? 1 : 3) / (source.isDerived() ? 3 : 1);
     if (++missCounts[page] > maxMissCount + 1) {
       missCounts[page] = 0;
-      loadPage(page, source.openScanner());
+      loadPage(page, source.openScanner(), source.isDerived());
     }
   }
 
-  /** Loads every absent page. */
+  /** Loads every absent page of a derived array. */
   public void loadPages(LongArray source) {
     for (int page = 0; page < missCounts.length; page++) {
-      loadPage(page, source);
+      loadPage(page, source, /* isDerived= */ true);
     }
   }
 
@@ -160,7 +161,7 @@ public final class PooledArray {
     pages.close();
   }
 
-  private void loadPage(int page, LongArray source) {
+  private void loadPage(int page, LongArray source, boolean isDerived) {
     int start = page * pageLength;
     if (contains(start)) {
       return;
@@ -177,6 +178,7 @@ public final class PooledArray {
     var _ =
         pages.tryLoadPage(
             page,
+            isDerived ? DERIVED_EXTRA_ROUND_COUNT : 0,
             frame -> {
               MemorySegment.copy(bytes.array(), 0, frame, ValueLayout.JAVA_BYTE, 0, bytes.length());
               frame.asSlice(bytes.length()).fill((byte) 0);
@@ -185,12 +187,12 @@ public final class PooledArray {
 
   private long readField(long entry, int indexInPage) {
     int bit = indexInPage * width;
-    return base + (PagePool.getLong(entry, bit >>> 3) >>> (bit & 7) & mask);
+    return base + ((PagePool.getLong(entry, bit >>> 3) >>> (bit & 7)) & mask);
   }
 
   /** Every page starts at a whole byte. */
   private int getBitOffset(int index) {
-    return index * width & 7;
+    return (index * width) & 7;
   }
 
   /** Copies the bytes of up to {@code maxCount} fields of one page. Returns their count, or 0. */
@@ -202,7 +204,7 @@ public final class PooledArray {
     }
     int indexInPage = from - page * pageLength;
     int count = Math.min(Math.min(maxCount, BATCH_SIZE), pageLength - indexInPage);
-    int start = indexInPage * width >>> 3;
+    int start = (indexInPage * width) >>> 3;
     int end = Math.ceilDiv((indexInPage + count) * width, Byte.SIZE);
     PagePool.copyBytes(entry, start, target, 0, end - start);
     return pages.isCurrent(page, entry) ? count : 0;
