@@ -26,6 +26,9 @@ from clients import COMPACTION_SETTINGS, THREAD_COUNT, Clients, create_targets  
 from common import call_api, is_writable, start_cluster, wait_until  # noqa: E402
 from fault_schedule import NODE_FAULTS, REGION_FAULTS, FaultSchedule  # noqa: E402
 
+WINDOW_SECONDS = 60
+MIN_WINDOW_WRITE_COUNT = 100
+
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
@@ -95,8 +98,23 @@ def read_file(path):
         return [json.loads(line) for line in file], json.loads(path.with_name("periods.json").read_text())
 
 
+def check_write_counts(entries):
+    """Returns a violation for each window with too few acknowledged writes, since a record of reads alone proves nothing."""
+    loaded = [entry for entry in entries if not entry.get("is_final")]
+    start = min((entry["start"] for entry in loaded), default=0)
+    seconds = max((entry["start"] for entry in loaded), default=0) - start
+    write_counts = [0] * max(1, int(seconds / WINDOW_SECONDS))
+    for entry in loaded:
+        window = min(int((entry["start"] - start) / WINDOW_SECONDS), len(write_counts) - 1)
+        write_counts[window] += sum("result" in result for item in entry["response"].get("items", []) for result in item.values())
+    return [f"{count} writes were acknowledged in the window from {start + window * WINDOW_SECONDS:.3f}, "
+            f"expected at least {MIN_WINDOW_WRITE_COUNT}" for window, count in enumerate(write_counts) if count < MIN_WINDOW_WRITE_COUNT]
+
+
 def check_file(path):
-    violations, counts = check_entries(*read_file(path))
+    entries, periods = read_file(path)
+    violations, counts = check_entries(entries, periods)
+    violations += check_write_counts(entries)
     return [f"{path.name}: {violation}" for violation in violations], counts
 
 

@@ -78,7 +78,9 @@ class Clients:
                               and self.refusal_times.get(node["name"], 0) < time.monotonic() - 0.2] or self.nodes)
 
     def select_group(self):
-        if not self.groups or random.random() < (0.04 if self.is_sparse else 0.02) * self.was_write_answered:
+        """Keeps the groups during an outage, so that writes on both sides of it contend, until the newest takes no more writes."""
+        may_create = self.was_write_answered or self.groups[-1].unknown_count >= MAX_UNKNOWN_COUNT
+        if not self.groups or may_create and random.random() < (0.04 if self.is_sparse else 0.02):
             name = f"{self.name}g{next(self.serials)}"
             suffix = random.choice(["", "", "", f"-rare{random.randrange(6)}", f"-{name}" if random.random() < 0.3 else ""])
             self.groups.append(KeyGroup(name, random.choice(SHARED_TARGETS) + suffix, name in suffix))
