@@ -17,7 +17,7 @@ Status: fixed
   logs an empty change first (`CatalogMarks.ensureLastChange`). Logging one at every boot was rejected: it would give each isolated leader a catalog tail.
   That gap was never reproduced. A script that restarted an isolated leader got 503 without the fix too, for lack of a lease: it takes grants that arrive while catalog polls do not.
   `FailoverAgentTest.leaderOfAGroupHasAChangeToAwaitAfterItsPromotion` tests the rule.
-- **Limit.** A follower outside the group answers from its own catalog: [record-6](record-6-outside-follower-reports-unconfirmed-deletion.md).
+- **Fixed later.** A follower outside the group answered from its own catalog: [record-6](record-6-outside-follower-reports-unconfirmed-deletion.md).
 - **Cost.** One more Raft entry for such a request, and up to a round trip to the nearest follower.
 - **Test.** `CatalogGateTest.leaderOfAGroupReportsAMissingNameOnlyWithAMajority`
 - **Script.** `system-tests/cases/security/record_2_repeated_deletion_needs_no_majority.py`

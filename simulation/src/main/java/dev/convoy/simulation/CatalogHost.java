@@ -160,7 +160,10 @@ final class CatalogHost implements CatalogPoller.Effects {
             state,
             region.metadata.computeDelta(baseVersion, state.version()),
             catalogs.getVersionTag(state),
-            freshAtNanos == NEVER ? OptionalLong.empty() : OptionalLong.of(freshAtNanos));
+            followers.limitFreshness(
+                state.cluster(),
+                poll,
+                freshAtNanos == NEVER ? OptionalLong.empty() : OptionalLong.of(freshAtNanos)));
     if (!response.getOmittedRanges().isEmpty()) {
       region.world.countEvent("snapshots that omit frozen indices");
     }

@@ -14,9 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * What the leader learns of its followers' catalogs from their polls: which changes a majority of
@@ -33,6 +35,12 @@ public final class FollowerCatalogs {
   private final Map<String, CatalogPoll> latestPolls = new TreeMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private long nextWarningNanos = Long.MIN_VALUE;
+
+  /** By reader, the oldest claim that it was not given for lack of a majority. */
+  private final Map<String, Claim> pendingClaims = new TreeMap<>();
+
+  /** The statement that {@code marks} cover every change from before {@code freshAtNanos}. */
+  private record Claim(long epoch, Map<String, Long> marks, long freshAtNanos) {}
 
   private record Waiter(
       IndexOrigin origin,
@@ -64,6 +72,45 @@ public final class FollowerCatalogs {
           new Waiter(
               result.getCatalogOrigin(), nowNanos + MAJORITY_TIMEOUT.toNanos(), onHeld, onFailure));
     }
+  }
+
+  /**
+   * Returns the time up to which the response to {@code poll} may vouch for the catalog of {@code
+   * leader}. A majority of the group holds every change from before that time once the reader has
+   * the response, so the reader reports no deletion as complete that a successor could lack.
+   *
+   * @param freshAtNanos a time before which every acknowledged change is in that catalog
+   */
+  public synchronized OptionalLong limitFreshness(
+      ClusterInfo leader, CatalogPoll poll, OptionalLong freshAtNanos) {
+    if (freshAtNanos.isEmpty() || !Leadership.isLeader(leader)) {
+      return freshAtNanos;
+    }
+    var current =
+        new Claim(
+            leader.getEpoch(), leader.getCatalog().getSeenVersionsMap(), freshAtNanos.getAsLong());
+    if (isConfirmed(leader, poll, current)) {
+      pendingClaims.remove(poll.reader());
+      return freshAtNanos;
+    }
+    // A catalog that changes all the time is never held whole, so the oldest claim is awaited.
+    Claim pending = pendingClaims.computeIfAbsent(poll.reader(), _ -> current);
+    if (pending.epoch() != current.epoch()) {
+      pendingClaims.put(poll.reader(), current);
+    } else if (isConfirmed(leader, poll, pending)) {
+      pendingClaims.put(poll.reader(), current);
+      return OptionalLong.of(pending.freshAtNanos());
+    }
+    return OptionalLong.empty();
+  }
+
+  private boolean isConfirmed(ClusterInfo leader, CatalogPoll answered, Claim claim) {
+    return isHeldByMajority(
+        leader,
+        claim.epoch(),
+        poll ->
+            poll.reader().equals(answered.reader())
+                || CatalogMarks.coversAll(poll.request().getSeenVersionsMap(), claim.marks()));
   }
 
   /** Completes the waits that have ended and requests reports. Call it in every batch. */
@@ -131,6 +178,14 @@ public final class FollowerCatalogs {
    * takes writes. One that merges it afterwards may already have voided a deletion by a write.
    */
   private boolean isHeldByMajority(ClusterInfo cluster, IndexOrigin origin) {
+    return isHeldByMajority(
+        cluster,
+        origin.getEpoch(),
+        poll -> CatalogMarks.covers(poll.request().getSeenVersionsMap(), origin));
+  }
+
+  private boolean isHeldByMajority(
+      ClusterInfo cluster, long epoch, Predicate<CatalogPoll> isHolder) {
     List<String> group = cluster.getFailover().getGroupList();
     long otherHolderCount =
         latestPolls.values().stream()
@@ -139,8 +194,8 @@ public final class FollowerCatalogs {
                     group.contains(poll.reader())
                         && !poll.reader().equals(cluster.getName())
                         && !poll.scope().isLimited()
-                        && poll.request().getEpoch() == origin.getEpoch())
-            .filter(poll -> CatalogMarks.covers(poll.request().getSeenVersionsMap(), origin))
+                        && poll.request().getEpoch() == epoch)
+            .filter(isHolder)
             .count();
     return otherHolderCount >= group.size() / 2;
   }

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -757,6 +758,28 @@ class CatalogMergeTest {
     assertThat(outcomes).containsExactly(held);
     home.update(transaction -> followers.tick(transaction, TimeUnit.MINUTES.toNanos(1)));
     assertThat(outcomes).containsExactly(held, 503);
+  }
+
+  @Test
+  void leaderVouchesOnlyForChangesThatAMajorityHoldsWithTheReader() {
+    setGroup(home);
+    var followers = new FollowerCatalogs();
+    CatalogPoll outsider = createPoll("outsider", home);
+    CatalogPoll member = createPoll("east", east);
+    followers.recordPoll(outsider);
+    followers.recordPoll(member);
+    home.deleteIndex("orders");
+    ClusterInfo leader = home.getState().cluster();
+    assertThat(followers.limitFreshness(leader, outsider, OptionalLong.of(1))).isEmpty();
+    assertThat(followers.limitFreshness(leader, member, OptionalLong.of(2))).hasValue(2);
+
+    followers.recordPoll(createPoll("east", home));
+    home.rollOver("events-0");
+    leader = home.getState().cluster();
+    assertThat(followers.limitFreshness(leader, outsider, OptionalLong.of(3))).hasValue(1);
+
+    followers.recordPoll(createPoll("east", home));
+    assertThat(followers.limitFreshness(leader, outsider, OptionalLong.of(4))).hasValue(4);
   }
 
   @Test

@@ -34,6 +34,11 @@ public final class CatalogMarks {
     return marks.getOrDefault(formatKey(origin), 0L) >= origin.getVersion();
   }
 
+  public static boolean coversAll(Map<String, Long> marks, Map<String, Long> others) {
+    return others.entrySet().stream()
+        .allMatch(other -> marks.getOrDefault(other.getKey(), 0L) >= other.getValue());
+  }
+
   /**
    * Returns whether the holder of {@code marks} knew the stream or plain index of {@code index}.
    */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +130,7 @@ public record CatalogGate(
       return deleteOnFollower(request, executor);
     }
     if (deletesMirroredEntry(route) && Leadership.hasGroup(metadata.getState().cluster())) {
-      return deleteOnGroupLeader(request);
+      return deleteWithConfirmation(request, metadata::synchronizeGroup);
     }
     if (route.privilege() == Privilege.WRITE || changesCatalog(route)) {
       return route.handler().handle(request);
@@ -163,7 +164,8 @@ public record CatalogGate(
   }
 
   /** A name may be absent through an earlier attempt that no majority of the group holds yet. */
-  private CompletableFuture<RestResponse> deleteOnGroupLeader(RestRequest request) {
+  private CompletableFuture<RestResponse> deleteWithConfirmation(
+      RestRequest request, Supplier<CompletableFuture<?>> confirmAbsence) {
     boolean maySkipNames = maySkipNames(request) || request.route().pattern().equals("/_aliases");
     CompletableFuture<RestResponse> outcome =
         CompletableFuture.completedFuture(request).thenCompose(request.route().handler()::handle);
@@ -175,7 +177,7 @@ public record CatalogGate(
                     : Async.unwrapFailure(failure) instanceof ConvoyException error
                         && error.isNotFound())
         .thenCompose(
-            mustWait -> mustWait ? metadata.synchronizeGroup().thenCompose(_ -> outcome) : outcome);
+            mustWait -> mustWait ? confirmAbsence.get().thenCompose(_ -> outcome) : outcome);
   }
 
   private static boolean maySkipNames(RestRequest request) {
@@ -186,14 +188,19 @@ public record CatalogGate(
 
   private CompletableFuture<RestResponse> runInConfirmedCatalog(
       RestRequest request, Executor executor) {
-    return waitForLeaderCatalog(request)
+    // The catalog can also have deletions from after the first confirmation.
+    return waitForLeaderCatalog(request, request.receivedNanos())
         .thenRun(request.context()::checkCredential)
-        .thenComposeAsync(_ -> request.route().handler().handle(request), executor);
+        .thenComposeAsync(
+            _ ->
+                deleteWithConfirmation(
+                    request, () -> waitForLeaderCatalog(request, System.nanoTime())),
+            executor);
   }
 
-  private CompletableFuture<?> waitForLeaderCatalog(RestRequest request) {
+  private CompletableFuture<?> waitForLeaderCatalog(RestRequest request, long sinceNanos) {
     return CatalogBarrier.poll(
-        () -> metadata.getCatalogFreshAtNanos() >= request.receivedNanos(),
+        () -> metadata.getCatalogFreshAtNanos() >= sinceNanos,
         CatalogBarrier.TIMEOUT,
         request.executor(),
         () ->

@@ -62,6 +62,11 @@ final class CatalogFetcher implements CatalogPoller.Effects, Closeable {
     }
   }
 
+  /** See {@link FollowerCatalogs#limitFreshness}. */
+  OptionalLong limitFreshness(ClusterInfo leader, CatalogPoll poll, OptionalLong freshAtNanos) {
+    return followers.limitFreshness(leader, poll, freshAtNanos);
+  }
+
   /** Completes with the committed {@code result} once enough clusters hold its change. */
   CompletableFuture<CommandResult> waitForMajority(ClusterInfo cluster, CommandResult result) {
     CompletableFuture<CommandResult> future = loop.createResult();

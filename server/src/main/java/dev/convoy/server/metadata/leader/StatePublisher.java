@@ -109,7 +109,13 @@ public final class StatePublisher implements Closeable {
           StateHistory.Step change = history.getChangeWithoutSnapshot(baseVersion);
           CatalogResponse response =
               poll.createResponse(
-                  change.base(), change.result(), change.delta(), change.resultTag(), freshAtNanos);
+                  change.base(),
+                  change.result(),
+                  change.delta(),
+                  change.resultTag(),
+                  session
+                      .getCatalogFetcher()
+                      .limitFreshness(change.result().cluster(), poll, freshAtNanos));
           // A new cluster can follow, and report to, a leader that has yet to be upgraded.
           int featureLevel =
               Math.min(
