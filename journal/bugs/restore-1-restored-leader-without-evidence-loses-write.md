@@ -25,5 +25,5 @@ Status: fixed
   - A follower or joiner has written the index, or another cluster has led a later epoch. That cluster's write can precede or follow the restored leader's, and both orders leave the same records.
 - **Second fix.** A member's catalog can arrive before its failover message, and was then merged before the leader knew of its restore. `CatalogPoller` now checks the boot that this catalog
   records first. That was shown only in `RestoreEvidenceTest`.
-- **Not covered.** An index that the forgotten branch created under a name that the restored leader deletes: [restore-4](restore-4-forgotten-index-outlives-deletion.md).
+- **Fixed later.** An index that the forgotten branch created under a name that the restored leader deletes: [restore-4](restore-4-forgotten-index-outlives-deletion.md).
 - **Tests.** `MembershipWithoutGroupTest`, `ForgottenBranchesTest`, and in `system-tests/cases/journal`, `restore_1_accepted_loss_with_slow_clock.py` and `restore_1_deleted_event_returns.py`.

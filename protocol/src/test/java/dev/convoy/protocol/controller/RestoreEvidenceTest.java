@@ -13,9 +13,12 @@ import dev.convoy.protocol.controller.leadership.BootPositions;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
+import dev.convoy.protocol.controller.leadership.Incarnations;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.leadership.MetadataRollbacks;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +91,42 @@ class RestoreEvidenceTest {
     CatalogExchangeFixture.exchangeCatalogs(home, east);
 
     assertThat(home.getState().cluster().getUuid()).isNotEqualTo(forgotten.getUuid());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionOfANameRemovesAForgottenIndexOfAHigherBranchButNoSuccessor(boolean isCreatedAgain) {
+    var home = new ControllerFixture("home", 1, "east");
+    var east = new ControllerFixture("east", 1, "home");
+    home.update(Completeness::trackLineage);
+    ClusterState backup = home.getState();
+    home.shiftWallClock(Duration.ofDays(3650));
+    home.update(transaction -> Incarnations.beginAbove(transaction, 0));
+    home.create("orders");
+    home.create("other");
+    IndexInfo forgotten = home.getIndex("orders");
+    east.follow(home, "*");
+    home.shiftWallClock(Duration.ofDays(-3650));
+    home.restoreState(backup);
+    home.create("orders");
+    assertThat(home.getIndex("orders").getOrigin().getIncarnation())
+        .isLessThan(forgotten.getOrigin().getIncarnation());
+    home.deleteIndex("orders");
+    if (isCreatedAgain) {
+      home.create("orders");
+    }
+    home.update(Boots::markRestored);
+    home.promote(home.getState().cluster().getEpoch() + 1);
+    home.update(transaction -> MemberReports.requestReport(transaction, "east"));
+
+    CatalogExchangeFixture.exchangeCatalogs(home, east);
+
+    for (ControllerFixture cluster : List.of(home, east)) {
+      assertThat(cluster.getState().findIndex(forgotten.getUuid())).isNull();
+      assertThat(cluster.getState().indicesByName().containsKey("orders"))
+          .isEqualTo(isCreatedAgain);
+      assertThat(cluster.getState().indicesByName()).containsKey("other");
+    }
   }
 
   @Test

@@ -93,6 +93,7 @@ public final class CatalogAdoption {
     UnfollowedCopies.releaseHiddenIndices(transaction, source);
     unfreezeDifferingIndices(transaction, reported, listedUuids);
     mergeChanges(transaction, source);
+    ForgottenIndices.recordDeletions(transaction, source, listedUuids);
     var adoption = new IndexAdoption(transaction, source, listedUuids);
     List<Long> retainedUuids =
         transaction.getState().listDeletedIndices().stream().map(IndexInfo::getUuid).toList();
