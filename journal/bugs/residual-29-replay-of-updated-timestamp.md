@@ -10,7 +10,7 @@ Status: fixed
 - **Wrong guess.** That no fix was possible, because 201 duplicates the replay and 409 loses the new event. A third answer is wrong for neither.
 - **Fix.** `WriteAdmission.checkId` answers 400 if a generation from before feature level 3 has the id at a version above 1, with another timestamp.
 - **Cost.** A new event with such an id is refused too, until retention deletes that generation. The error asks for another id.
-- **Not covered.** An original version that was compacted: [residual-41](residual-41-replay-of-compacted-timestamp.md).
+- **Fixed later.** An original version that was compacted: [residual-41](residual-41-replay-of-compacted-timestamp.md).
 - **Rejected.** Reading the original version from the log: a compaction would then change the answer.
 - **Test.** `WriteAdmissionTest`
 - **Script.** `system-tests/cases/merge/residual_29_replay_of_updated_timestamp.py`

@@ -21,7 +21,10 @@ final class StreamGenerations {
   private final List<IndexInfo> olderGenerations = new ArrayList<>();
   private final TimeRangeSet olderRanges;
 
-  /** Those outside the window whose ranges are not known yet: adopted or of the first release. */
+  /**
+   * Those outside the window whose ranges are unknown, or can lack an updated event's original
+   * timestamp.
+   */
   private final List<IndexInfo> unfinishedGenerations = new ArrayList<>();
 
   private final boolean checksUnfinished;
@@ -34,7 +37,9 @@ final class StreamGenerations {
     for (long uuid : uuids.subList(0, uuids.size() - 1)) {
       if (!windowUuids.contains(uuid)) {
         IndexInfo generation = requireNonNull(state.indices().get(uuid));
-        boolean isAlwaysChecked = checksUnfinished && !RetryWindow.isFinished(generation);
+        boolean isAlwaysChecked =
+            checksUnfinished
+                && (!RetryWindow.isFinished(generation) || Upgrades.isLegacyIndex(generation));
         (isAlwaysChecked ? unfinishedGenerations : olderGenerations).add(generation);
       }
     }

@@ -412,7 +412,12 @@ class BulkWriteTest implements WriteHost {
         .setPrimary("node")
         .setTerm(1)
         .addVoters("node");
-    return snapshot.addIndicesBuilder().setUuid(uuid).setName(name).setShardCount(1);
+    return snapshot
+        .addIndicesBuilder()
+        .setUuid(uuid)
+        .setName(name)
+        .setShardCount(1)
+        .setUsesLocalIncarnations(true);
   }
 
   private static String formatGeneratedId(long indexUuid, long incarnation) {

@@ -81,6 +81,17 @@ class CoordinatorStateTest {
   }
 
   @Test
+  void generationWhoseTimestampsCouldBeUpdatedIsCheckedOutsideItsRanges() {
+    var upgraded =
+        state.cluster().toBuilder().setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber());
+    IndexInfo.Builder finished =
+        createGeneration(1).addFinishedShards(0).clearUsesLocalIncarnations();
+    applyDelta(MetadataDelta.newBuilder().setCluster(upgraded).addIndices(finished));
+
+    assertThat(coordinator.getGenerations(state, STREAM).listByTimestamp(7)).hasSize(1);
+  }
+
+  @Test
   void retryStartsAtTheBestEndThatHoldsInThisEpoch() {
     IndexInfo index = state.indices().get(1L);
     assertThat(coordinator.getCommittedEnd(state, index, SHARD)).isEqualTo(500);
@@ -102,6 +113,7 @@ class CoordinatorStateTest {
 
   private static IndexInfo.Builder createGeneration(long uuid) {
     return IndexInfo.newBuilder()
+        .setUsesLocalIncarnations(true)
         .setUuid(uuid)
         .setName(".ds-events-" + uuid)
         .setStream("events")
