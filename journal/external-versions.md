@@ -25,6 +25,10 @@ The check is one method, `DocumentRecord.accepts`, for the primary, the join and
 
 The simulator writes a topic with redeliveries and unversioned deletes into every plain index. In 600 seeds it refused 36,381 versions and voided 374 in merges, and a mutant without the rule fails.
 
+The topic later gained `external_gte`, unversioned puts and updates, and writes before a join. That found [versions-1](bugs/versions-1-equal-version-revives-deleted-document.md) in 100 seeds.
+For an id with versions, `DocumentChecker` treats two kinds of write as optional, both by tail-recovery.md: unversioned values that a voided write replaced,
+and a joiner's write that its later put or the leader's copy of it supersedes. It does not check the conflict entries of an id that has puts with and without a version.
+
 ## Cost
 
 One client sent 300 bulks of 500 items over 50,000 ids, 5% of them deletes, to one node on four cores of an overloaded machine. Items per second in four alternating rounds:

@@ -32,7 +32,7 @@ The same tester compared searches with OpenSearch 3.5 and with their own pages, 
 session is never packed, and two heap dumps of the follower held none.
 
 One run of `check_rolling_upgrade.py` with `--processes 1` proved nothing. Its clients create no key group while their last write is unanswered, and stop writing to a group after five unknown outcomes.
-The first node stopped while there was only one group, so they only read from then on.
+The first node stopped while there was only one group, so they only read from then on. They now replace such a group, and a record fails if a minute of it has fewer than 100 acknowledged writes.
 
 ## Unit tests and scripts, up to 87341596
 

@@ -13,7 +13,7 @@ Status: fixed
   of that write's epoch or a later one, and applies it first (`ReplayGuard`). It uses the existing request for single documents, so no format changes.
 - **Cost.** While such a leader is unreachable, the rest of that shard's tail waits and its holder does not follow the shard. `accept_loss` ends the wait.
   It takes an id that was both changed in a tail and replayed with its earlier source. Each page with such an id costs a further request to each of those leaders.
-- **Not covered** ([record-5](record-5-late-tail-leaves-deleted-version.md)). A tail that arrives after `accept_loss`. An index that is hidden or being deleted does not wait either: the other leader's address comes with its
+- **Fixed later** ([record-5](record-5-late-tail-leaves-deleted-version.md)). A tail that arrives after `accept_loss`. An index that is hidden or being deleted does not wait either: the other leader's address comes with its
   report, and that report can wait for the tails of such an index.
 - **Rejected.** Waiting for the proofs of those leaders was the plan, and deadlocks by reading: two former leaders that both hold the put each wait for the other's proof.
   No fixed order of the tails works, since either can hold the delete. Keeping the replayed source in the record changes the stored and the exchanged format. Dropping the

@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -81,6 +80,11 @@ final class DocumentChecker {
    */
   record Write(
       ShardId shardId, IndexInfo generation, History log, Operation operation, int number) {
+    /** Returns whether this is a put or update without an external version. */
+    boolean hasUnversionedValues() {
+      return !isDelete() && operation.externalVersion == null;
+    }
+
     boolean isDelete() {
       return operation.type == WriteItem.Type.DELETE;
     }
@@ -101,13 +105,15 @@ final class DocumentChecker {
   /**
    * The document of an id, if any. In a stream, {@code creates} are its first one and the retries.
    *
-   * @param externalVersion the highest so far, or -1
+   * @param version the last external version, plus 1 once its document has changed; or -1
+   * @param isVersionedPut whether the last write was a put with an external version
    */
-  private record Outcome(List<ObjectNode> documents, List<Write> creates, long externalVersion) {
+  private record Outcome(
+      List<ObjectNode> documents, List<Write> creates, long version, boolean isVersionedPut) {
     static final Outcome ABSENT = new Outcome(List.of(), List.of());
 
     Outcome(List<ObjectNode> documents, List<Write> creates) {
-      this(documents, creates, -1);
+      this(documents, creates, -1, false);
     }
   }
 
@@ -260,19 +266,70 @@ final class DocumentChecker {
         .anyMatch(write -> !write.isDelete() && world.exemptions.isDestroyed(write.log))) {
       isCovered = isCovered.and(write -> !compactedRemovals.isErased(write.shardId, id, write.log));
     }
+    boolean isVersioned =
+        writes.stream().anyMatch(write -> write.operation.externalVersion != null);
+    if (isVersioned) {
+      isCovered =
+          isCovered.and(
+              write ->
+                  !mayBeReplacedByVoidedWrite(write, writes) && !isSupersededAtJoin(write, writes));
+    }
     Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
         expected.contains(actual),
         () -> "id %s has %s, expected one of %s after %s".formatted(id, actual, expected, writes));
-    if (writes.stream().anyMatch(write -> write.operation.externalVersion != null)) {
+    if (isVersioned
+        && requireNonNull(writesById.get(id)).stream().noneMatch(Write::hasUnversionedValues)) {
       Invariant.CONFLICTS_ARE_RECORDED.check(
           conflicts.stream().noneMatch(conflict -> conflict.documentId().equals(id)),
           () ->
               "id %s has a conflict entry, although versions order its puts: %s"
                   .formatted(id, writes));
-    } else if (writes.stream().allMatch(isCovered)) {
+    } else if (!isVersioned && writes.stream().allMatch(isCovered)) {
       checkConflicts(id, writes);
     }
+  }
+
+  /**
+   * Returns whether a later write with an external version may have replaced the unversioned values
+   * of {@code write} before a tail voided it. docs/tail-recovery.md says that they are not
+   * restored. Neither of the two has seen that tail.
+   */
+  private static boolean mayBeReplacedByVoidedWrite(Write write, List<Write> writes) {
+    int position = writes.indexOf(write);
+    return write.hasUnversionedValues()
+        && writes.subList(0, position).stream()
+            .filter(tail -> !write.log.containsWrites(tail.log))
+            .anyMatch(
+                tail ->
+                    writes.subList(position + 1, writes.size()).stream()
+                        .anyMatch(later -> mayVoid(tail, later)));
+  }
+
+  /**
+   * A leader stores only a joiner's last document, as a new write. The versions of the joiner's own
+   * writes then refuse nothing.
+   */
+  private static boolean isSupersededAtJoin(Write write, List<Write> writes) {
+    return write.operation.precedesJoin
+        && writes.stream()
+            .filter(other -> other.number > write.number && !other.isDelete())
+            .anyMatch(other -> other.operation.precedesJoin || hasValues(other, write));
+  }
+
+  private static boolean hasValues(Write write, Write other) {
+    return other.operation.content.properties().stream()
+        .allMatch(field -> field.getValue().equals(write.operation.content.get(field.getKey())));
+  }
+
+  private static boolean mayVoid(Write earlier, Write later) {
+    ExternalVersion version = later.operation.externalVersion;
+    ExternalVersion earlierVersion = earlier.operation.externalVersion;
+    return version != null
+        && !later.log.containsWrites(earlier.log)
+        && (earlierVersion == null
+            ? version.allowsEqual()
+            : earlierVersion.value() >= version.value());
   }
 
   /**
@@ -284,9 +341,6 @@ final class DocumentChecker {
     for (Write write : writes) {
       Set<Outcome> next = new HashSet<>();
       outcomes.forEach(outcome -> next.add(applyWrite(outcome, write)));
-      if (write.isDelete()) {
-        outcomes.forEach(outcome -> keepUnorderedCopies(outcome, write).ifPresent(next::add));
-      }
       if (!isCovered.test(write)) {
         next.addAll(outcomes);
       }
@@ -298,14 +352,14 @@ final class DocumentChecker {
   /** The model of docs/tail-recovery.md. */
   private static Outcome applyWrite(Outcome outcome, Write write) {
     ExternalVersion external = write.operation.externalVersion;
-    if (external != null && external.value() <= outcome.externalVersion) {
+    if (external != null && external.value() < outcome.version + (external.allowsEqual() ? 0 : 1)) {
       return outcome;
     }
     Outcome next = applyAcceptedWrite(outcome, write);
-    return new Outcome(
-        next.documents,
-        next.creates,
-        external == null ? outcome.externalVersion : external.value());
+    return external == null
+        ? new Outcome(
+            next.documents, next.creates, outcome.version + (outcome.isVersionedPut ? 1 : 0), false)
+        : new Outcome(next.documents, next.creates, external.value(), !write.isDelete());
   }
 
   private static Outcome applyAcceptedWrite(Outcome outcome, Write write) {
@@ -344,25 +398,6 @@ final class DocumentChecker {
             .filter(create -> !wasAdoptedBefore(create, delete.generation))
             .toList();
     return later.isEmpty() ? Outcome.ABSENT : new Outcome(outcome.documents, later);
-  }
-
-  /**
-   * Returns the outcome in which a merge keeps the other copies of a deleted event, if the records
-   * cannot order them before the delete: at the first feature level, or for a joiner's event that
-   * was imported in the delete's epoch. docs/tail-recovery.md lists both limits.
-   */
-  private static Optional<Outcome> keepUnorderedCopies(Outcome outcome, Write delete) {
-    List<Write> kept =
-        outcome.creates.stream()
-            .filter(create -> !deletesCopy(delete, create))
-            .filter(create -> create.log.branch.epoch() == delete.log.branch.epoch())
-            .filter(
-                create ->
-                    create.generation.getCreatedOutsideCatalog()
-                        ? !wasAdoptedBefore(create, delete.generation)
-                        : delete.log.branch.isInitialLevel())
-            .toList();
-    return kept.isEmpty() ? Optional.empty() : Optional.of(new Outcome(outcome.documents, kept));
   }
 
   /**

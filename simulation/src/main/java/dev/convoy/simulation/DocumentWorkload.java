@@ -56,8 +56,7 @@ final class DocumentWorkload {
           createItem(WriteItem.Type.CREATE, null, WriteItem.UNCONDITIONAL, source.toString()));
     }
     if (copy.getIndex().getStream().isEmpty()
-        && Capability.EXTERNAL_VERSIONS.isActive(copy.node.getState().cluster())
-        && !world.exemptions.precedesJoin(copy)) {
+        && Capability.EXTERNAL_VERSIONS.isActive(copy.node.getState().cluster())) {
       WriteItem delivery = topic.sampleDelivery();
       if (DocumentRouting.selectShard(copy.getIndex(), requireNonNull(delivery.id()))
           .equals(copy.shardId)) {

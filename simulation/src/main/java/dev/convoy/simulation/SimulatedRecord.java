@@ -85,7 +85,9 @@ final class SimulatedRecord implements MergeWriter {
     awaitsTail =
         OutstandingTails.mayChangeDocuments(cluster, index)
             || OutstandingTails.mayRemoveEvents(copy.node.getState(), index);
-    eventRules = OutstandingTails.createEventRules(cluster, index, copy.getPlacement());
+    eventRules =
+        OutstandingTails.createEventRules(
+            copy.node.getState(), index, copy.getPlacement(), /* mayDelete= */ true);
     guardsConditions = FeatureLevel.SAFETY_RULES.isActive(cluster) && !precedesJoin;
     mapping = SimulatedMappings.parseTypes(index);
     mapping.putAll(log.mapping);
@@ -101,7 +103,7 @@ final class SimulatedRecord implements MergeWriter {
             item.id(),
             () -> new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo).toString());
     DocumentRecord current = changes.getOrDefault(id, findRecord(id));
-    if (isImported(current) || (awaitsTail && dependsOnTail(item, current))) {
+    if (isDeferred(item, current) || (awaitsTail && dependsOnTail(item, current))) {
       results.add(new WriteResult.Failure(WriteErrors.createOutstandingTailError(id)));
       return;
     }
@@ -216,7 +218,13 @@ final class SimulatedRecord implements MergeWriter {
       JsonNode source = Json.MAPPER.readTree(record.source().toByteArray());
       operations.add(
           new DocumentChecker.Operation(
-              WriteItem.Type.INDEX, record.id(), base, source, false, /* isReplay= */ false));
+              WriteItem.Type.INDEX,
+              record.id(),
+              base,
+              source,
+              false,
+              /* isReplay= */ false,
+              record.origins().findExternalVersion()));
     }
     recordReorderedOperation(record);
     recordReorderedEventDelete(record);
@@ -303,6 +311,15 @@ final class SimulatedRecord implements MergeWriter {
   }
 
   @Override
+  public @Nullable String putVersionedDocument(
+      String id, ByteString source, ExternalVersion version) {
+    checkMapping(new DocumentRecord(id, DocumentOrigins.NONE, 0, source));
+    world.countEvent("versioned documents of joiners");
+    addOperation(WriteItem.Type.INDEX, findRecord(id), source, version);
+    return null;
+  }
+
+  @Override
   public void putMarks(HighWaterMarks newMarks) {
     marks = newMarks;
     operationCount++;
@@ -332,10 +349,15 @@ final class SimulatedRecord implements MergeWriter {
         .anyMatch(origin -> origin.branch().epoch() == branch.epoch());
   }
 
-  private boolean isImported(DocumentRecord record) {
-    return record.isLive()
-        && log.listRecordsFrom(eventRules.importStart()).stream()
+  private boolean isDeferred(WriteItem item, DocumentRecord record) {
+    if (!record.isLive()) {
+      return false;
+    }
+    boolean isImported =
+        log.listRecordsFrom(eventRules.importStart()).stream()
             .anyMatch(prefix -> prefix.changes.containsKey(record.id()));
+    // Only the side of importStart on which the document lies matters.
+    return eventRules.defersWrite(item, eventRules.importStart() - (isImported ? 0 : 1));
   }
 
   private void addReplay(DocumentRecord current) {
@@ -389,7 +411,12 @@ final class SimulatedRecord implements MergeWriter {
                   ? current.origins().applyEventDelete(origin)
                   : current.origins().applyDelete(origin);
         };
-    long version = current.version() + 1;
+    // The server starts again at 1 after a delete, which leaves the highest version unchanged. The
+    // later writes without a version never reach the next external one.
+    boolean keepsVersion =
+        current.origins().versioning() != null
+            && !(current.origins().isPut() && current.origins().findExternalVersion() != null);
+    long version = current.version() + (keepsVersion ? 0 : 1);
     if (external != null) {
       origins = current.origins().applyVersioned(origin, type == WriteItem.Type.INDEX, external);
       version = external.value();

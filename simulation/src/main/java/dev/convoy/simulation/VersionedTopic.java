@@ -8,43 +8,53 @@ import java.util.SplittableRandom;
 
 /**
  * A topic of keyed records that a sink writes with their offsets as external versions, and often
- * delivers again. It has a generator of its own, so that it changes no other draw of a seed.
+ * delivers again. Half of the keys have {@code external_gte}. Users delete every key without a
+ * version, and also put and update half of them. The topic has a generator of its own, so that it
+ * changes no other draw of a seed.
  */
 final class VersionedTopic {
   private static final int KEY_COUNT = 24;
   private static final int MAX_REWIND = 60;
 
-  /** Leaves room for the deletes without a version, each of which takes the next one. */
+  /** Leaves room for the writes without a version, each of which takes the next one. */
   private static final long VERSION_STEP = 1_000;
 
   private final SplittableRandom random;
   private final List<WriteItem> records = new ArrayList<>();
+  private int userWriteCount;
 
   VersionedTopic(long seed) {
     random = new SplittableRandom(~seed);
   }
 
-  /** Returns a new record, an earlier one, or a user's delete without a version. */
+  /** Returns a new record, an earlier one, or a user's write without a version. */
   WriteItem sampleDelivery() {
     if (!records.isEmpty() && random.nextBoolean()) {
       return records.get(records.size() - 1 - random.nextInt(Math.min(records.size(), MAX_REWIND)));
     }
-    String id = "versioned-" + random.nextInt(1 + random.nextInt(KEY_COUNT));
-    WriteItem delete =
-        DocumentWorkload.createItem(WriteItem.Type.DELETE, id, WriteItem.UNCONDITIONAL, "");
+    int key = random.nextInt(1 + random.nextInt(KEY_COUNT));
+    String id = "versioned-" + key;
+    WriteItem delete = createItem(WriteItem.Type.DELETE, id, "");
     if (random.nextInt(12) == 0) {
       return delete;
+    }
+    if (key % 4 >= 2 && random.nextInt(3) == 0) {
+      return createItem(
+          random.nextBoolean() ? WriteItem.Type.INDEX : WriteItem.Type.UPDATE,
+          id,
+          "{\"a\":%d}".formatted(- ++userWriteCount));
     }
     long version = (records.size() + 1) * VERSION_STEP;
     WriteItem write =
         random.nextInt(4) == 0
             ? delete
-            : DocumentWorkload.createItem(
-                WriteItem.Type.INDEX,
-                id,
-                WriteItem.UNCONDITIONAL,
-                "{\"offset\":%d}".formatted(version));
-    records.add(write.withExternalVersion(new ExternalVersion(version, /* allowsEqual= */ false)));
+            : createItem(WriteItem.Type.INDEX, id, "{\"offset\":%d}".formatted(version));
+    records.add(
+        write.withExternalVersion(new ExternalVersion(version, /* allowsEqual= */ key % 2 == 1)));
     return records.getLast();
+  }
+
+  private static WriteItem createItem(WriteItem.Type type, String id, String source) {
+    return DocumentWorkload.createItem(type, id, WriteItem.UNCONDITIONAL, source);
   }
 }

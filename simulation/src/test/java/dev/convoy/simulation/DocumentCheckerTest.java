@@ -32,10 +32,10 @@ class DocumentCheckerTest {
         .containsExactly(isAdoptedFirst ? List.of() : List.of(EVENT));
   }
 
-  /** The other copy is a joiner's, or the delete is at the first feature level. */
+  /** The other copy is a retry, or a joiner's. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void copyThatNoRecordOrdersBeforeADeleteMayStay(boolean isJoined) {
+  void deleteRemovesEveryEarlierCopy(boolean isJoined) {
     IndexInfo first = createGeneration(1, /* isJoined= */ false);
     List<DocumentChecker.Write> writes =
         List.of(
@@ -43,8 +43,7 @@ class DocumentCheckerTest {
             createWrite(WriteItem.Type.CREATE, createGeneration(2, isJoined), 2),
             createWrite(WriteItem.Type.DELETE, first, 3));
 
-    assertThat(DocumentChecker.listOutcomes(writes, _ -> true))
-        .containsExactlyInAnyOrder(List.of(), List.of(EVENT));
+    assertThat(DocumentChecker.listOutcomes(writes, _ -> true)).containsExactly(List.of());
   }
 
   private static IndexInfo createGeneration(long catalogVersion, boolean isJoined) {

@@ -13,7 +13,7 @@ class MergeMutationTest extends MutationTestCase {
         new Mutation(
             "a later leader's lower external version wins",
             "merge.RecordJoin",
-            "|| acceptsAt(other, origins.base(), version)",
+            "|| acceptsAt(other, origins, version)",
             "|| true"),
         new Mutation(
             "a leader that was not restored reorders its writes",

@@ -9,6 +9,7 @@ import dev.convoy.index.document.ParsedDocument;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.Origin;
@@ -122,6 +123,15 @@ final class MergePlan implements MergeWriter {
     StoredDocument current = findDocument(id);
     plan.addOperation(
         Kind.INDEX, id, current, document, RecordPlan.computeNextVersion(current), null);
+    return document.getViolation();
+  }
+
+  @Override
+  public @Nullable String putVersionedDocument(
+      String id, ByteString source, ExternalVersion version) {
+    ParsedDocument document = plan.parseMergedSource(source.toByteArray());
+    var section = new MergeSection.Versioned(version.allowsEqual());
+    plan.addOperation(Kind.INDEX, id, findDocument(id), document, version.value(), section);
     return document.getViolation();
   }
 

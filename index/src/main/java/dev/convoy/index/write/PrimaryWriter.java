@@ -252,9 +252,7 @@ public final class PrimaryWriter implements ShardWriter {
       checkNotReserved(id);
       current = plan.findDocument(id);
       if (plan.waitingIds.contains(id)
-          || (current != null
-              && current.seqNo() >= eventRules.importStart()
-              && !item.allowsIncomplete())
+          || (current != null && eventRules.defersWrite(item, current.seqNo()))
           || (index.getIncomplete() && dependsOnTail(item, current, records))) {
         plan.waitingIds.add(id);
         throw WriteErrors.createOutstandingTailError(id);

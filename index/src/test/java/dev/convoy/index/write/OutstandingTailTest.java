@@ -94,12 +94,23 @@ class OutstandingTailTest {
   void everyWriteToAnImportedEventWaitsForTheRemovalOfDuplicates() {
     shard.index = shard.index.toBuilder().setIncomplete(false).build();
     shard.write(createItem(CREATE, "b", "{'n':1}"));
-    shard.writer.setEventRules(new EventRules(false, shard.findDocument("b").seqNo()));
+    shard.writer.setEventRules(new EventRules(false, shard.findDocument("b").seqNo(), false));
 
     assertThat(writeItems(createItem(DELETE, "b", ""))).containsExactly(503);
     assertThat(writeItems(createItem(UPDATE, "b", "{'doc':{'n':2}}"))).containsExactly(503);
     assertThat(writeItems(createItem(DELETE, "a", ""), createItem(CREATE, "c", "{}")))
         .containsExactly(200, 200);
+  }
+
+  @Test
+  void onlyDeletesOfStoredEventsWaitForTheImportOfAJoiner() {
+    shard.index = shard.index.toBuilder().setIncomplete(false).build();
+    shard.writer.setEventRules(new EventRules(false, Long.MAX_VALUE, true));
+
+    assertThat(writeItems(createItem(DELETE, "a", ""), createItem(DELETE, "b", "")))
+        .containsExactly(503, 200);
+    assertThat(writeItems(createItem(CREATE, "a", "{}"), createItem(CREATE, "c", "{}")))
+        .containsExactly(409, 200);
   }
 
   @Test

@@ -52,6 +52,9 @@ public enum Capability {
 
   /** A member of a failover group ends its wait after a boot once the others know of no rival. */
   SHORT_BOOT_WAIT(FeatureLevel.CAPABILITIES),
+
+  /** Generations have {@code may_have_replayed_ids}, and lifetimes a replayed source. */
+  LATE_TAILS(FeatureLevel.CAPABILITIES),
   ;
 
   private final FeatureLevel level;

@@ -1,5 +1,6 @@
 package dev.convoy.model.merge;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ExternalVersion;
@@ -36,6 +37,7 @@ public record DocumentOrigins(
   private static final int HAS_LIFETIME = 2;
   private static final int HAS_SURVIVOR_ORIGIN = 4;
   private static final int HAS_VERSIONING = 8;
+  private static final int HAS_REPLAYED_SOURCE = 16;
 
   public DocumentOrigins(
       Origin base,
@@ -59,7 +61,8 @@ public record DocumentOrigins(
     Lifetime lifetime =
         (flags & HAS_LIFETIME) == 0
             ? Lifetime.NONE
-            : Lifetime.readFrom(input, (flags & HAS_SURVIVOR_ORIGIN) != 0);
+            : Lifetime.readFrom(
+                input, (flags & HAS_SURVIVOR_ORIGIN) != 0, (flags & HAS_REPLAYED_SOURCE) != 0);
     Versioning versioning = (flags & HAS_VERSIONING) == 0 ? null : Versioning.readFrom(input);
     return new DocumentOrigins(
         base, (flags & IS_PUT) != 0, lastDelete, fields, event, lifetime, versioning);
@@ -73,6 +76,7 @@ public record DocumentOrigins(
         (isPut ? IS_PUT : 0)
             | (hasLifetime ? HAS_LIFETIME : 0)
             | (lifetime.hasSurvivorOrigin() ? HAS_SURVIVOR_ORIGIN : 0)
+            | (lifetime.replayedSource().isEmpty() ? 0 : HAS_REPLAYED_SOURCE)
             | (versioning == null ? 0 : HAS_VERSIONING));
     lastDelete.writeTo(output);
     output.writeVarLong(fields.size());
@@ -192,7 +196,8 @@ public record DocumentOrigins(
 
   /** Returns a tombstone that orders directly after {@code base}, and is no delete. */
   public DocumentOrigins applyRemoval() {
-    return new DocumentOrigins(base, false, lastDelete, Map.of(), event, lifetime);
+    return new DocumentOrigins(
+        base, false, lastDelete, Map.of(), event, lifetime.withReplayedSource(ByteString.EMPTY));
   }
 
   /** Returns the origins from before {@link #applyRemoval}. */

@@ -39,6 +39,19 @@ public record DocumentRecord(String id, DocumentOrigins origins, long version, B
     return origins.isLive();
   }
 
+  /** Returns the size of the source, and of the one that a replay may yet store. */
+  public long countSourceBytes() {
+    return (long) source.size() + origins.lifetime().replayedSource().size();
+  }
+
+  public DocumentRecord withReplayedSource(ByteString replayedSource) {
+    return new DocumentRecord(
+        id,
+        origins.withLifetime(origins.lifetime().withReplayedSource(replayedSource)),
+        version,
+        source);
+  }
+
   /** Returns whether a write with {@code external} takes effect. A tombstone keeps its version. */
   public boolean accepts(ExternalVersion external) {
     return (!isLive() && origins.base().equals(Origin.NONE)) || external.replaces(version);

@@ -1,5 +1,6 @@
 package dev.convoy.model.merge;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.IndexOriginCodec;
@@ -19,26 +20,35 @@ import dev.convoy.model.proto.IndexOrigin;
  * @param survivorUuid of a removed duplicate, the generation that held the remaining copy; or 0
  * @param survivorOrigin the origin of that generation, or the default instance if it is unknown. It
  *     tells a deleted generation from one that never reached a catalog.
+ * @param replayedSource the source of {@code replay} if a join has replaced it, and otherwise empty
  */
 public record Lifetime(
     Origin create,
     Origin firstDelete,
     Origin replay,
     long survivorUuid,
-    IndexOrigin survivorOrigin) {
+    IndexOrigin survivorOrigin,
+    ByteString replayedSource) {
   public static final Lifetime NONE = new Lifetime(Origin.NONE, Origin.NONE, Origin.NONE, 0);
 
   public Lifetime(Origin create, Origin firstDelete, Origin replay, long survivorUuid) {
-    this(create, firstDelete, replay, survivorUuid, IndexOrigin.getDefaultInstance());
+    this(
+        create,
+        firstDelete,
+        replay,
+        survivorUuid,
+        IndexOrigin.getDefaultInstance(),
+        ByteString.EMPTY);
   }
 
-  static Lifetime readFrom(ByteReader input, boolean hasSurvivorOrigin) {
+  static Lifetime readFrom(ByteReader input, boolean hasSurvivorOrigin, boolean hasReplayedSource) {
     return new Lifetime(
         Origin.readFrom(input),
         Origin.readFrom(input),
         Origin.readFrom(input),
         input.readLong(),
-        hasSurvivorOrigin ? IndexOriginCodec.readOrigin(input) : IndexOrigin.getDefaultInstance());
+        hasSurvivorOrigin ? IndexOriginCodec.readOrigin(input) : IndexOrigin.getDefaultInstance(),
+        hasReplayedSource ? ByteString.copyFrom(input.readByteArray()) : ByteString.EMPTY);
   }
 
   boolean hasSurvivorOrigin() {
@@ -53,22 +63,33 @@ public record Lifetime(
     if (hasSurvivorOrigin()) {
       IndexOriginCodec.writeOrigin(survivorOrigin, output);
     }
+    if (!replayedSource.isEmpty()) {
+      output.writeByteArray(replayedSource.toByteArray());
+    }
   }
 
   public Lifetime withCreate(Origin newCreate) {
-    return new Lifetime(newCreate, firstDelete, replay, survivorUuid, survivorOrigin);
+    return new Lifetime(
+        newCreate, firstDelete, replay, survivorUuid, survivorOrigin, replayedSource);
   }
 
+  /** Clears {@link #replayedSource}. */
   public Lifetime withReplay(Origin newReplay) {
-    return new Lifetime(create, firstDelete, newReplay, survivorUuid, survivorOrigin);
+    return new Lifetime(
+        create, firstDelete, newReplay, survivorUuid, survivorOrigin, ByteString.EMPTY);
+  }
+
+  public Lifetime withReplayedSource(ByteString newSource) {
+    return new Lifetime(create, firstDelete, replay, survivorUuid, survivorOrigin, newSource);
   }
 
   public Lifetime withSurvivor(long newSurvivorUuid, IndexOrigin newSurvivorOrigin) {
-    return new Lifetime(create, firstDelete, replay, newSurvivorUuid, newSurvivorOrigin);
+    return new Lifetime(
+        create, firstDelete, replay, newSurvivorUuid, newSurvivorOrigin, replayedSource);
   }
 
   /** Clears {@link #survivorOrigin}. */
   public Lifetime withSurvivorUuid(long newSurvivorUuid) {
-    return new Lifetime(create, firstDelete, replay, newSurvivorUuid);
+    return withSurvivor(newSurvivorUuid, IndexOrigin.getDefaultInstance());
   }
 }

@@ -2,6 +2,7 @@ package dev.convoy.model.merge;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.model.Branch;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public interface MergeWriter extends DocumentView {
 
   /** Like {@link #putRecord}, for a put that gets its origin in {@link #getBranch}. */
   @Nullable String putDocument(String id, ByteString source);
+
+  /** Like {@link #putDocument}, with a {@code version} that the id's record accepts. */
+  @Nullable String putVersionedDocument(String id, ByteString source, ExternalVersion version);
 
   /** Plans to raise the shard's marks, after the operations planned so far. */
   void putMarks(HighWaterMarks marks);

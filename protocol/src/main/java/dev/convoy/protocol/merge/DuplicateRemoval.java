@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.TimeRanges;
@@ -214,9 +213,8 @@ final class DuplicateRemoval {
       throws IOException {
     try (RecordSnapshot snapshot = contents.acquireRecords()) {
       IdPage page = snapshot.listIds(fromSeqNo, TailExport.DECODED_PAGE_BYTES);
-      long sourceUuid = host.getState().getSourceId(task.shardId()).indexUuid();
       page.idsBySeqNo().values().stream()
-          .filter(id -> GeneratedId.parse(id, sourceUuid) == null)
+          .filter(EventCopy.createSharedIdFilter(host.getState(), task.shardId()))
           .map(snapshot::findRecord)
           .filter(record -> record.origins().event().isPresent())
           .map(

@@ -38,6 +38,7 @@ final class PageJoin {
   /** The source without whose deletes the last step could not continue, if any. */
   private @Nullable RemoteShard awaitedSource;
 
+  private ClusterState state = ClusterState.EMPTY;
   private SeparateDeletes separateDeletes = new SeparateDeletes(Branch.NONE);
   private IndexInfo ownIndex = IndexInfo.getDefaultInstance();
   private IndexInfo holderIndex = IndexInfo.getDefaultInstance();
@@ -70,12 +71,12 @@ final class PageJoin {
   }
 
   void joinPage(MergeHost host, MergeHost.Continuation next) {
-    ClusterState state = host.getState();
+    state = host.getState();
     ownIndex = task.getIndex(state);
     holderIndex = state.indices().getOrDefault(task.sourceShardId().indexUuid(), holderIndex);
     separateDeletes = SeparateDeletes.fromIndex(ownIndex);
     new DisplacingStep<Long>(
-            host, shardId, task.term(), (writer, conflicts) -> planStep(writer, state, conflicts))
+            host, shardId, task.term(), (writer, conflicts) -> planStep(writer, conflicts))
         .runStep(
             joinedEnd -> {
               records.headMap(joinedEnd).clear();
@@ -91,8 +92,7 @@ final class PageJoin {
   }
 
   /** Returns the position below which every record is planned. */
-  private long planStep(
-      MergeWriter writer, ClusterState state, List<@Nullable Conflict> conflicts) {
+  private long planStep(MergeWriter writer, List<@Nullable Conflict> conflicts) {
     awaitedSource = null;
     var forgottenBranches = new ForgottenBranches(state.cluster(), ownIndex);
     HighWaterMarks ownMarks = writer.getLineage().getMarks();
@@ -111,7 +111,7 @@ final class PageJoin {
       }
       DocumentRecord offered = entry.getValue();
       DocumentRecord own = writer.findRecord(offered.id());
-      sourceBytes += own.source().size();
+      sourceBytes += own.countSourceBytes();
       if (progress == null) {
         awaitedSource = replayGuard.findAwaitedSource(state, own, offered);
         if (awaitedSource != null) {
@@ -125,10 +125,9 @@ final class PageJoin {
       } else if (offered.isLive() && entry.getKey() >= storedEnd) {
         Branch branch = progress.findBranch();
         if (branch == null) {
-          planNewWrite(writer, own, offered, nextOrigin, conflicts);
+          planNewWrite(writer, own, offered, conflicts);
         } else {
-          DocumentOrigins put =
-              repeatPut(DocumentOrigins.NONE, offered, new Origin(branch, entry.getKey()));
+          DocumentOrigins put = repeatPut(offered, new Origin(branch, entry.getKey()));
           HighWaterMarks seen = HighWaterMarks.EMPTY.raise(branch, entry.getKey());
           planJoin(writer, own, own, offered.withOrigins(put), ownMarks, seen, conflicts);
         }
@@ -224,10 +223,8 @@ final class PageJoin {
       MergeWriter writer,
       DocumentRecord own,
       DocumentRecord offered,
-      Origin nextOrigin,
       List<@Nullable Conflict> conflicts) {
-    DocumentOrigins put = repeatPut(own.origins(), offered, nextOrigin);
-    ExternalVersion version = put.findExternalVersion();
+    ExternalVersion version = findDocumentVersion(offered);
     boolean isOrderedByVersion = version != null && own.origins().findExternalVersion() != null;
     if (version != null && !own.accepts(version)) {
       if (!isOrderedByVersion) {
@@ -242,7 +239,7 @@ final class PageJoin {
               offered,
               version == null
                   ? writer.putDocument(offered.id(), offered.source())
-                  : writer.putRecord(offered.withOrigins(put))));
+                  : writer.putVersionedDocument(offered.id(), offered.source(), version)));
     } catch (ConvoyException invalid) {
       conflicts.add(Conflict.create(shardId, offered, offered.origins(), invalid.getReason()));
       return;
@@ -256,17 +253,22 @@ final class PageJoin {
     }
   }
 
-  /** Returns {@code origins} after a put of a joiner's document, with its external version. */
-  private static DocumentOrigins repeatPut(
-      DocumentOrigins origins, DocumentRecord offered, Origin origin) {
-    ExternalVersion version = offered.origins().findExternalVersion();
-    return version == null || !offered.origins().fields().isEmpty()
-        ? origins.applyPut(origin, EventVersion.NONE)
-        : origins.applyVersioned(origin, true, version);
+  /** Returns the origins of a put of a joiner's document, with its external version. */
+  private static DocumentOrigins repeatPut(DocumentRecord offered, Origin origin) {
+    ExternalVersion version = findDocumentVersion(offered);
+    return version == null
+        ? DocumentOrigins.NONE.applyPut(origin, EventVersion.NONE)
+        : DocumentOrigins.NONE.applyVersioned(origin, true, version);
+  }
+
+  /** An updated document has no external version. */
+  private static @Nullable ExternalVersion findDocumentVersion(DocumentRecord record) {
+    return record.origins().fields().isEmpty() ? record.origins().findExternalVersion() : null;
   }
 
   private @Nullable Conflict putIfChanged(
-      MergeWriter writer, DocumentRecord own, DocumentRecord result) {
+      MergeWriter writer, DocumentRecord own, DocumentRecord joined) {
+    DocumentRecord result = replayGuard.limitReplayedSource(state, joined);
     // The version of a displaced operation must still refuse that operation's redelivery.
     boolean raisesVersion =
         result.origins().versioning() != null && result.version() > own.version();

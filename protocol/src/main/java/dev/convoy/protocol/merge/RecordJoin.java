@@ -15,6 +15,7 @@ import dev.convoy.model.merge.FieldPath;
 import dev.convoy.model.merge.Lifetime;
 import dev.convoy.model.merge.Versioning;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,11 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins two records of one id. The result is that of applying the operations of both in origin
- * order, so the join is commutative, associative and idempotent. A replay is the exception to
- * associativity: a record keeps one source, so if a later record has deleted a version that
- * replaced the replayed one, the replay stores that version again. {@link ReplayGuard} supplies
- * such deletes in time. An id that has writes with and without an external version is another: a
- * voided put cannot give back the unversioned values that it replaced in its own log.
+ * order, so the join is commutative, associative and idempotent. A record whose replayed source was
+ * replaced keeps that source in its {@link Lifetime}, because a later record can delete the
+ * replacing version. An id that has writes with and without an external version is the exception to
+ * associativity: a voided put cannot give back the unversioned values that it replaced in its own
+ * log.
  */
 final class RecordJoin {
   private RecordJoin() {}
@@ -49,7 +50,29 @@ final class RecordJoin {
   private static DocumentRecord joinAccepted(DocumentRecord own, DocumentRecord offered) {
     DocumentRecord first = undoRevival(own, offered);
     DocumentRecord second = undoRevival(offered, own);
-    return joinOperations(applyReplay(first, second), applyReplay(second, first));
+    DocumentRecord joined = joinOperations(applyReplay(first, second), applyReplay(second, first));
+    return keepReplayedSource(joined, List.of(own, offered));
+  }
+
+  /**
+   * Returns {@code joined} with the source of its replay, if that has had no effect and differs.
+   */
+  private static DocumentRecord keepReplayedSource(
+      DocumentRecord joined, List<DocumentRecord> sides) {
+    Origin replay = joined.origins().lifetime().replay();
+    if (replay.equals(Origin.NONE) || !joined.isLive() || joined.origins().isRevived()) {
+      return joined;
+    }
+    List<DocumentRecord> replayed =
+        sides.stream().filter(side -> side.origins().lifetime().replay().equals(replay)).toList();
+    return Stream.concat(
+            replayed.stream().map(side -> side.origins().lifetime().replayedSource()),
+            replayed.stream().map(DocumentRecord::source))
+        .filter(source -> !source.isEmpty())
+        .findFirst()
+        .filter(source -> !source.equals(joined.source()))
+        .map(joined::withReplayedSource)
+        .orElse(joined);
   }
 
   /**
@@ -61,7 +84,7 @@ final class RecordJoin {
     ExternalVersion version = origins.findExternalVersion();
     if (version == null
         || !origins.base().isAfter(other.origins().base())
-        || acceptsAt(other, origins.base(), version)) {
+        || acceptsAt(other, origins, version)) {
       return side;
     }
     Origin delete = origins.getUnversionedDelete();
@@ -77,24 +100,51 @@ final class RecordJoin {
             new Versioning(null, delete)));
   }
 
-  /** The updates of {@code record} after {@code origin} had not raised its version yet. */
-  private static boolean acceptsAt(DocumentRecord record, Origin origin, ExternalVersion version) {
-    if (record.origins().fields().values().stream().noneMatch(update -> update.isAfter(origin))) {
-      return record.accepts(version);
+  /**
+   * Returns whether {@code record} accepts the base of {@code later}. Its updates after that base
+   * had not raised its version yet, whereas an earlier update or unversioned delete had.
+   */
+  private static boolean acceptsAt(
+      DocumentRecord record, DocumentOrigins later, ExternalVersion version) {
+    DocumentOrigins origins = record.origins();
+    Collection<Origin> updates = origins.fields().values();
+    if (updates.stream().noneMatch(update -> update.isAfter(later.base()))
+        && !record.accepts(version)) {
+      return false;
     }
-    ExternalVersion base = record.origins().findExternalVersion();
-    return base == null || version.replaces(base.value());
+    ExternalVersion base = origins.findExternalVersion();
+    boolean wasChanged =
+        later.getUnversionedDelete().isAfter(origins.base())
+            || updates.stream().anyMatch(later.base()::isAfter);
+    return base == null || version.replaces(base.value() + (origins.isPut() && wasChanged ? 1 : 0));
+  }
+
+  /**
+   * Returns the least version that {@code side} leaves in {@code joined}. A write without a version
+   * adds 1 to that of the document, also if its leader had not seen the document.
+   */
+  private static long computeMinVersion(DocumentRecord side, DocumentOrigins joined) {
+    ExternalVersion version = side.origins().findExternalVersion();
+    boolean isChanged = joined.findExternalVersion() == null || !joined.fields().isEmpty();
+    return version != null && side.origins().isPut() && isChanged
+        ? Math.max(side.version(), version.value() + 1)
+        : side.version();
   }
 
   /** Returns {@code side} with {@code origins}, and only the values that its updates have set. */
   private static DocumentRecord keepUpdates(DocumentRecord side, DocumentOrigins origins) {
-    var updatedValues = new SourceObject();
+    return applyUpdates(side, origins, new SourceObject());
+  }
+
+  /** Returns {@code side} with {@code origins}, and {@code base} after the updates of those. */
+  private static DocumentRecord applyUpdates(
+      DocumentRecord side, DocumentOrigins origins, SourceObject base) {
     if (!origins.fields().isEmpty()) {
       SourceObject source = parseSource(side);
-      origins.fields().keySet().forEach(path -> copyValue(source, path, updatedValues));
+      origins.fields().keySet().forEach(path -> copyValue(source, path, base));
     }
     return new DocumentRecord(
-            side.id(), origins, side.version(), ByteString.copyFrom(updatedValues.toBytes()))
+            side.id(), origins, side.version(), ByteString.copyFrom(base.toBytes()))
         .withOrigins(origins);
   }
 
@@ -134,14 +184,22 @@ final class RecordJoin {
     }
     var fields = new LinkedHashMap<>(origins.fields());
     fields.values().removeIf(replay::isAfter);
-    return side.withOrigins(
+    var revived =
         new DocumentOrigins(
             replay,
             true,
             origins.lastDelete(),
             fields,
             origins.event().withOrigin(replay),
-            origins.lifetime().withCreate(origins.getCreateOrigin())));
+            origins.lifetime().withCreate(origins.getCreateOrigin()));
+    ByteString replayedSource = origins.lifetime().replayedSource();
+    if (replayedSource.isEmpty()) {
+      return side.withOrigins(revived);
+    }
+    // Without later updates, the source keeps its bytes.
+    return fields.isEmpty()
+        ? new DocumentRecord(side.id(), revived, side.version(), replayedSource)
+        : applyUpdates(side, revived, SourceObject.parse(replayedSource.toByteArray()));
   }
 
   /**
@@ -211,7 +269,7 @@ final class RecordJoin {
                       own.origins().getUnversionedDelete(),
                       offered.origins().getUnversionedDelete())));
     }
-    long version = Math.max(own.version(), offered.version());
+    long version = Math.max(computeMinVersion(own, origins), computeMinVersion(offered, origins));
     return new DocumentRecord(
         own.id(), origins, version, buildSource(origins, base, List.of(own, offered)));
   }
@@ -248,7 +306,8 @@ final class RecordJoin {
         firstDelete,
         joined.base().isAfter(replay) ? Origin.NONE : replay,
         removal.survivorUuid(),
-        removal.survivorOrigin());
+        removal.survivorOrigin(),
+        ByteString.EMPTY);
   }
 
   /**

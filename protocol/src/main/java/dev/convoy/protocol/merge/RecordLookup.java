@@ -227,7 +227,7 @@ public final class RecordLookup {
     int idCount = 0;
     while (idCount < request.getIdsCount() && sourceBytes < TailExport.PAGE_SOURCE_BYTES) {
       DocumentRecord record = findRecord.apply(request.getIds(idCount++));
-      sourceBytes += record.source().size();
+      sourceBytes += record.countSourceBytes();
       if (!record.origins().equals(DocumentOrigins.NONE)) {
         response.addDocuments(record.toMessage().toBuilder().setSource(hashSource(record)));
       }

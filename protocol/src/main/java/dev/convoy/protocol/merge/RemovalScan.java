@@ -1,7 +1,6 @@
 package dev.convoy.protocol.merge;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.GeneratedId;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentRecord;
@@ -72,10 +71,9 @@ final class RemovalScan {
           host.openPrimary(task.shardId(), task.term()).acquireRecords()) {
         IdPage page = snapshot.listIds(scannedEnd, TailExport.DECODED_PAGE_BYTES);
         scannedEnd = page.end();
-        long sourceUuid = host.getState().getSourceId(task.shardId()).indexUuid();
         removals =
             page.idsBySeqNo().values().stream()
-                .filter(id -> GeneratedId.parse(id, sourceUuid) == null)
+                .filter(EventCopy.createSharedIdFilter(host.getState(), task.shardId()))
                 .distinct()
                 .map(snapshot::findRecord)
                 .filter(record -> OrphanedRemovals.mayNeedSource(state, record))

@@ -1,11 +1,14 @@
 package dev.convoy.protocol.merge;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Origin;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.Lifetime;
+import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
@@ -22,9 +25,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Protects the source of a replayed create while one page is joined. A record has one source, and
- * the replay needs its own if another tail deletes the version that replaces it. The join therefore
- * first reads the id's last delete from each former leader that can have one.
+ * Protects the source of a replayed create while one page is joined. The replay needs it if another
+ * tail deletes the version that replaces it. The join therefore first reads the id's last delete
+ * from each former leader that can have one. Where it cannot wait for that, the record keeps both
+ * sources.
  *
  * <p>It waits for that leader's answer and not for its proof, because two holders of one version
  * would wait for each other's proofs.
@@ -99,6 +103,26 @@ final class ReplayGuard {
       }
     }
     return result;
+  }
+
+  /**
+   * Returns {@code joined} without its replayed source, unless a delete that this guard could not
+   * await may yet restore that source. Erasure would otherwise miss a replaced version.
+   */
+  DocumentRecord limitReplayedSource(ClusterState state, DocumentRecord joined) {
+    if (joined.origins().lifetime().replayedSource().isEmpty()) {
+      return joined;
+    }
+    boolean mayMissDelete =
+        (mayBlockReports(state) && !EpochProofs.listUnproven(state.cluster()).isEmpty())
+            || state.cluster().getLeadership().getEpochsList().stream()
+                .anyMatch(
+                    epoch ->
+                        epoch.getOutcome() == EpochRecord.Outcome.LOSS_ACCEPTED
+                            && epoch.getEpoch() >= joined.origins().base().branch().epoch());
+    return mayMissDelete && Capability.LATE_TAILS.isActive(state.cluster())
+        ? joined
+        : joined.withReplayedSource(ByteString.EMPTY);
   }
 
   private void addDelete(DocumentRecord record) {

@@ -130,7 +130,7 @@ public final class TailExport {
     try (RecordSnapshot snapshot = contents.acquireRecords()) {
       while (records.size() < request.getRequestedIdsCount() && sourceBytes < PAGE_SOURCE_BYTES) {
         records.add(snapshot.findRecord(request.getRequestedIds(records.size())));
-        sourceBytes += records.getLast().source().size();
+        sourceBytes += records.getLast().countSourceBytes();
       }
     }
     records.forEach(record -> response.addDocuments(record.toMessage()));
@@ -198,7 +198,7 @@ public final class TailExport {
         ByteString source = snapshot.findRemovedSource(snapshot.findRecord(record.id()));
         record = new DocumentRecord(record.id(), record.origins(), record.version(), source);
       }
-      sourceBytes += record.source().size();
+      sourceBytes += record.countSourceBytes();
       // A spared version is the only sign of a dropped delete, which the requester may lack.
       if (!isCovered(record.origins(), covered) || separateDeletes.mayBeSpared(record)) {
         records.add(record);

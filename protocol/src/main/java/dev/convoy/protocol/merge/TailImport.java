@@ -10,11 +10,13 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.TailRequest;
@@ -25,6 +27,7 @@ import dev.convoy.protocol.read.ReadAdmission;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,6 +45,7 @@ final class TailImport {
   private final TailRequest.Builder request = TailRequest.newBuilder();
   private final Set<Branch> offeredBranches = new HashSet<>();
   private boolean hasMappingConflict;
+  private boolean areDeletesFenced;
 
   /**
    * Set once the two logs may have different operations under one origin. Marks then show nothing.
@@ -304,12 +308,37 @@ final class TailImport {
       return;
     }
     checkFlagDelayElapsed(state.cluster(), index);
+    if (!areDeletesFenced && !index.getStream().isEmpty() && storesNewWrites()) {
+      fenceDeletes(state, index, () -> prepareCatalog(page, next));
+      return;
+    }
     if (!TimeRanges.covers(index.getTimeRanges(), page.getTimeRanges())) {
       host.submitCommand(
           Generations.createWideningCommand(index.getUuid(), page.getTimeRanges()), next);
     } else {
       next.run();
     }
+  }
+
+  /**
+   * Waits until the primaries of the stream's other generations have {@code state}, in which their
+   * deletes wait for this import. A frozen generation needs a later state to take a delete.
+   */
+  private void fenceDeletes(ClusterState state, IndexInfo index, MergeHost.Continuation next)
+      throws IOException {
+    Map<ShardId, RecordRequest.Builder> requests = new TreeMap<>();
+    for (IndexInfo other : EventCopy.listOtherGenerations(state, index)) {
+      for (int shard = 0; !FrozenLogs.isFrozen(other) && shard < other.getShardCount(); shard++) {
+        requests.put(new ShardId(other.getUuid(), shard), RecordRequest.newBuilder());
+      }
+    }
+    RecordLookup.sendRequests(
+        host,
+        requests,
+        _ -> {
+          areDeletesFenced = true;
+          next.run();
+        });
   }
 
   /** After a switchover or {@code accept_loss}, only the index's flag announces the duplicates. */

@@ -19,6 +19,7 @@ import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +38,7 @@ public final class OutstandingTails {
 
   /**
    * Returns whether a former leader may have generated {@code id} in {@code stream}. The removal of
-   * duplicates skips generated ids, so a create of one must wait for the tail. An unknown index
+   * duplicates usually skips those, so a create of one must wait for the tail. An unknown index
    * counts only with the incarnation of an unproven epoch, because a random id can parse too.
    */
   static boolean mayHoldGeneratedId(ClusterState state, StreamInfo stream, String id) {
@@ -72,12 +73,32 @@ public final class OutstandingTails {
     return start;
   }
 
-  /** Returns how the primary of {@code shard} treats writes to its events. */
+  /**
+   * Returns how the primary of {@code shard} treats writes to its events.
+   *
+   * @param mayDelete whether the writes may include a delete. The result then takes time in the
+   *     number of generations.
+   */
   public static EventRules createEventRules(
-      ClusterInfo cluster, IndexInfo index, ShardPlacement shard) {
+      ClusterState state, IndexInfo index, ShardPlacement shard, boolean mayDelete) {
+    ClusterInfo cluster = state.cluster();
     return index.getStream().isEmpty() || !FeatureLevel.SAFETY_RULES.isActive(cluster)
         ? EventRules.NONE
-        : new EventRules(true, findImportStart(cluster, index, shard));
+        : new EventRules(
+            true, findImportStart(cluster, index, shard), mayDelete && importsJoiner(state, index));
+  }
+
+  /**
+   * Returns whether a joiner's generation in the stream of {@code index} awaits its events, or the
+   * removal of their duplicates.
+   */
+  private static boolean importsJoiner(ClusterState state, IndexInfo index) {
+    return hasAwaitedSource(
+        state,
+        index,
+        (generation, source) ->
+            generation.getCreatedOutsideCatalog()
+                && (source.getJoined() || source.hasRecoveryStart()));
   }
 
   /**
@@ -85,6 +106,16 @@ public final class OutstandingTails {
    * index}. It can remove an event of every other one. Takes time in the number of generations.
    */
   public static boolean mayRemoveEvents(ClusterState state, IndexInfo index) {
+    String localCluster = state.cluster().getName();
+    return hasAwaitedSource(
+        state,
+        index,
+        (_, source) -> source.hasRecoveryStart() || source.getCluster().equals(localCluster));
+  }
+
+  /** Tests the tail sources of every generation of the stream of {@code index}. */
+  private static boolean hasAwaitedSource(
+      ClusterState state, IndexInfo index, BiPredicate<IndexInfo, RemoteShard> isSelected) {
     ClusterInfo cluster = state.cluster();
     StreamInfo stream = state.streams().get(index.getStream());
     if (stream == null || !Leadership.isLeader(cluster)) {
@@ -99,8 +130,7 @@ public final class OutstandingTails {
       for (int shard = 0; shard < generation.getShardCount(); shard++) {
         for (RemoteShard source :
             requireNonNull(state.shards().get(new ShardId(uuid, shard))).getTailSourcesList()) {
-          if ((source.hasRecoveryStart() || source.getCluster().equals(cluster.getName()))
-              && isAwaited(cluster, generation, source)) {
+          if (isSelected.test(generation, source) && isAwaited(cluster, generation, source)) {
             return true;
           }
         }

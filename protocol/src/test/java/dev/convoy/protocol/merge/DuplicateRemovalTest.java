@@ -8,6 +8,7 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.GeneratedId;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.LogLineage;
@@ -99,6 +100,17 @@ class DuplicateRemovalTest implements MergeHost {
     assertThat(joined.countLiveEvents()).isZero();
     assertThat(retried.countLiveEvents()).isEqualTo(IDS.size());
     assertThat(followerWaitCount).as("waits for three pages").isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void looksUpGeneratedIdsOnlyIfACreateMayHaveRepeatedThem(boolean mayBeReplayed) {
+    var tail = new Generation(FIRST, FIRST, MILLIS);
+    tail.index.setMayHaveReplayedIds(mayBeReplayed);
+    String id = new GeneratedId(tail.shardId, 0, FIRST.incarnation(), 0).toString();
+
+    assertThat(EventCopy.createSharedIdFilter(getState(), tail.shardId).test(id))
+        .isEqualTo(mayBeReplayed);
   }
 
   @Test

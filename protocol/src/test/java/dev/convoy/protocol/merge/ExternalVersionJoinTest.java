@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The joins that the simulator does not draw: equal versions, and updates and puts without one. */
+/** Joins of equal versions, and of writes with and without a version. */
 class ExternalVersionJoinTest {
   private static final ShardId SHARD_ID = new ShardId(1, 0);
 
@@ -69,6 +69,22 @@ class ExternalVersionJoinTest {
     assertThat(joined.source()).isEqualTo(plain.source());
     assertThat(joined.accepts(new ExternalVersion(7, false))).isFalse();
     assertThat(findConflict(versioned, joined)).isNotNull();
+  }
+
+  @Test
+  void deleteByALeaderThatLackedTheDocumentRefusesItsRedeliveryWithAnEqualVersion() {
+    var version = new ExternalVersion(7, true);
+    DocumentOrigins deleted = DocumentOrigins.NONE.applyDelete(createOrigin(2, 0));
+    var tombstone = new DocumentRecord("id", deleted, 1, ByteString.EMPTY);
+    var redelivered =
+        new DocumentRecord(
+            "id",
+            deleted.applyVersioned(createOrigin(2, 1), true, version),
+            7,
+            ByteString.copyFromUtf8("{}"));
+
+    assertThat(joinBothWays(createPut(1, version), tombstone).accepts(version)).isFalse();
+    assertThat(joinBothWays(createPut(1, version), redelivered).isLive()).isFalse();
   }
 
   @Test

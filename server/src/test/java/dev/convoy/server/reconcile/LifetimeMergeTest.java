@@ -181,6 +181,7 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
       throws IOException {
     home.write(INDEX, "a", "{'n':2}");
     replayInWest(null);
+    west.enableCapabilities();
     assertThatThrownBy(() -> west.importTail(home)).hasMessageContaining("cluster [former]");
     assertThat(west.findSource("a")).isEqualTo(SOURCE);
 
@@ -192,6 +193,56 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
     west.continueImport();
 
     assertThat(west.findSource("a")).isEqualTo("{'n':2}");
+    assertThat(west.findOrigins("a").lifetime().replayedSource().isEmpty()).isEqualTo(!isLost);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"INDEX|{'n':2}|false", "INDEX|{'n':2}|true", "UPDATE|{'doc':{'n':2}}|true"})
+  void replayKeepsItsSourceIfTheDeleteArrivesAfterItsLossWasAccepted(
+      WriteItem.Type type, String source, boolean isCompacted) throws IOException {
+    replaceReplayedSource(type, source);
+    if (isCompacted) {
+      compactLog(west);
+    }
+
+    west.importTail(east);
+
+    assertThat(west.findSource("a")).isEqualTo(SOURCE);
+    assertThat(west.findOrigins("a").lifetime().replayedSource()).isEmpty();
+  }
+
+  @Test
+  void updateAppliesToAReplayedSourceThatALateDeleteRestores() throws IOException {
+    replaceReplayedSource(INDEX, "{'n':2}");
+    west.write(UPDATE, "a", "{'doc':{'@timestamp':3000}}");
+
+    west.importTail(east);
+
+    assertThat(west.findSource("a")).isEqualTo("{'@timestamp':3000,'n':1}");
+  }
+
+  @Test
+  void replayedSourceMovesWithItsRecordToTheNextLeader() throws IOException {
+    replaceReplayedSource(INDEX, "{'n':2}");
+    east.startEpoch(4);
+
+    east.importTail(west);
+
+    assertThat(east.findSource("a")).isEqualTo(SOURCE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INDEX, {}", "DELETE, ''"})
+  void putOrDeleteDropsAReplayedSource(WriteItem.Type type, String source) throws IOException {
+    replaceReplayedSource(INDEX, "{'n':2}");
+    assertThat(west.findOrigins("a").lifetime().replayedSource()).isNotEmpty();
+
+    west.write(type, "a", source);
+
+    assertThat(west.findOrigins("a").lifetime().replayedSource()).isEmpty();
   }
 
   @Test
@@ -300,6 +351,17 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
     west.setTailOutstanding(true);
     west.awaitFormerLeader(2, formerLeader);
     replayCreate(west);
+  }
+
+  /** West joins home's write after it has given up east, which has deleted the document. */
+  private void replaceReplayedSource(WriteItem.Type type, String source) throws IOException {
+    home.write(type, "a", source);
+    east.write(DELETE, "a", "");
+    replayInWest(null);
+    west.enableCapabilities();
+    west.acceptLoss();
+    west.importTail(home);
+    assertThat(west.findSource("a")).contains("'n':2");
   }
 
   private void replayCreate() {

@@ -109,6 +109,10 @@ final class Region implements MergeHost, Closeable {
     cluster.setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber());
   }
 
+  void enableCapabilities() {
+    cluster.setFeatureLevel(FeatureLevel.CAPABILITIES.getNumber());
+  }
+
   /** Makes this the unfollowed copy of a follower. */
   void markUnfollowed() {
     cluster.setName("follower").setLeader("leader");
@@ -164,7 +168,7 @@ final class Region implements MergeHost, Closeable {
   /** Logs the current term's writes like those to a backing index at the latest feature level. */
   void recordLifetimes() {
     catalogEntry = catalogEntry.toBuilder().setStream("events").build();
-    writer.setEventRules(new EventRules(true, Long.MAX_VALUE));
+    writer.setEventRules(new EventRules(true, Long.MAX_VALUE, false));
   }
 
   /** Makes this a backing index of a leader that reports no {@code incomplete}. */

@@ -466,6 +466,7 @@ final class IndexAdoption {
         IndexAges.markRolledOver(transaction, index);
       }
       addIndex(index, generation, writeIndex);
+      TailSources.markReplayedIds(transaction, index.getUuid());
       IndexAges.mergeAges(transaction, index.getUuid(), source.cluster(), generation);
       uuids.add(position, index.getUuid());
     }

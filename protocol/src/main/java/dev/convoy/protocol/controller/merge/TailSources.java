@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller.merge;
 
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -80,9 +81,22 @@ public final class TailSources {
    * leader.
    */
   static void inheritDuplicateCheck(Transaction transaction, IndexInfo remote) {
+    if (remote.getMayHaveReplayedIds()) {
+      markReplayedIds(transaction, remote.getUuid());
+    }
     if (remote.getMayHaveDuplicates()
         && remote.getFollow().getListedEpoch() != transaction.getCluster().getEpoch()) {
       scheduleDuplicateCheck(transaction, remote.getUuid());
+    }
+  }
+
+  /** Makes the removal of duplicates look up the generated ids of a backing index too. */
+  static void markReplayedIds(Transaction transaction, long indexUuid) {
+    IndexInfo index = transaction.getIndex(indexUuid);
+    if (!index.getStream().isEmpty()
+        && !index.getMayHaveReplayedIds()
+        && Capability.LATE_TAILS.isActive(transaction.getCluster())) {
+      transaction.putIndex(index.toBuilder().setMayHaveReplayedIds(true).build());
     }
   }
 
@@ -227,6 +241,7 @@ public final class TailSources {
           transaction.putShard(scheduleDuplicateRemoval(transaction, shard));
         }
       }
+      markReplayedIds(transaction, index.getUuid());
       // A lost leader will report neither its pending removals nor those that it had logged.
       scheduleDuplicateCheck(transaction, index.getUuid());
     }
