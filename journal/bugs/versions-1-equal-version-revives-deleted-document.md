@@ -8,4 +8,7 @@ Status: fixed
   One leader would refuse that, because the delete has version 8. The document returned.
 - **Cause.** The join took the higher of the two versions, and the delete had added 1 to a lower one.
 - **Fix.** `RecordJoin` adds 1 to the external version of a document that a write without a version follows, in the result and in the check of a later put.
-- **Test.** `ExternalVersionJoinTest.deleteByALeaderThatLackedTheDocumentRefusesItsRedeliveryWithAnEqualVersion`
+- **Second fix.** With three leaders, the last can have version 7 and accept it again, while the second has deleted the document without having seen it. A put that repeats a version
+  now records the first put of that version, and a join moves it back there if a write without a version lies between them.
+- **Rejected.** Answering a repeated version with the same source as a no-op needs no format. It loses that write if a tail has another source under the same version.
+- **Tests.** `LifetimeMergeTest.deleteInASecondTailRefusesTheRepetitionOfAnExternalVersion` and `ExternalVersionJoinTest.deleteByALeaderThatLackedTheDocumentRefusesItsRedeliveryWithAnEqualVersion`

@@ -418,7 +418,14 @@ final class SimulatedRecord implements MergeWriter {
             && !(current.origins().isPut() && current.origins().findExternalVersion() != null);
     long version = current.version() + (keepsVersion ? 0 : 1);
     if (external != null) {
-      origins = current.origins().applyVersioned(origin, type == WriteItem.Type.INDEX, external);
+      origins =
+          current
+              .origins()
+              .applyVersioned(
+                  origin,
+                  type == WriteItem.Type.INDEX,
+                  external,
+                  current.origins().findFirstPut(external));
       version = external.value();
     }
     changes.put(current.id(), new DocumentRecord(current.id(), origins, version, source));

@@ -4,6 +4,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.Origin;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.FieldPath;
 import java.util.ArrayList;
@@ -30,7 +31,9 @@ public sealed interface MergeSection {
       case Reset.TYPE -> new Reset();
       case EventChange.TYPE -> new EventChange();
       case Replay.TYPE -> new Replay();
-      case Versioned.TYPE -> new Versioned(input.readByte() != 0);
+      case Versioned.TYPE ->
+          new Versioned(
+              input.readByte() != 0, input.remaining() > 0 ? Origin.readFrom(input) : Origin.NONE);
       default -> throw new CorruptDataException("unknown merge section type " + type);
     };
   }
@@ -93,14 +96,21 @@ public sealed interface MergeSection {
     }
   }
 
-  /** A client's put or delete whose version is an external one. */
-  record Versioned(boolean allowsEqual) implements MergeSection {
+  /**
+   * A client's put or delete whose version is an external one.
+   *
+   * @param firstPut see {@link DocumentOrigins#findFirstPut}
+   */
+  record Versioned(boolean allowsEqual, Origin firstPut) implements MergeSection {
     private static final int TYPE = 6;
 
     @Override
     public void writeTo(ByteWriter output) {
       output.writeByte(TYPE);
       output.writeByte(allowsEqual ? 1 : 0);
+      if (!firstPut.equals(Origin.NONE)) {
+        firstPut.writeTo(output);
+      }
     }
   }
 

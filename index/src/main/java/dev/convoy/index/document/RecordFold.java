@@ -67,11 +67,12 @@ public final class RecordFold {
     if (section instanceof MergeSection.Replay) {
       return origins.applyReplay(origin);
     }
-    if (section instanceof MergeSection.Versioned(boolean allowsEqual)) {
+    if (section instanceof MergeSection.Versioned(boolean allowsEqual, Origin firstPut)) {
       return origins.applyVersioned(
           origin,
           operation.kind() == Operation.Kind.INDEX,
-          new ExternalVersion(operation.version(), allowsEqual));
+          new ExternalVersion(operation.version(), allowsEqual),
+          firstPut);
     }
     boolean isEventChange = section instanceof MergeSection.EventChange;
     if (operation.kind() == Operation.Kind.DELETE) {

@@ -130,7 +130,9 @@ final class MergePlan implements MergeWriter {
   public @Nullable String putVersionedDocument(
       String id, ByteString source, ExternalVersion version) {
     ParsedDocument document = plan.parseMergedSource(source.toByteArray());
-    var section = new MergeSection.Versioned(version.allowsEqual());
+    var section =
+        new MergeSection.Versioned(
+            version.allowsEqual(), findRecord(id).origins().findFirstPut(version));
     plan.addOperation(Kind.INDEX, id, findDocument(id), document, version.value(), section);
     return document.getViolation();
   }

@@ -248,6 +248,7 @@ public final class PrimaryWriter implements ShardWriter {
       RecordPlan plan, WriteItem item, IndexInfo index, LoggedRecords records) throws IOException {
     String id = item.id();
     StoredDocument current = null;
+    MergeSection section = createEventSection();
     if (id != null) {
       checkNotReserved(id);
       current = plan.findDocument(id);
@@ -265,7 +266,7 @@ public final class PrimaryWriter implements ShardWriter {
       }
       checkPreconditions(item, id, current);
       if (item.externalVersion() != null) {
-        checkExternalVersion(plan, id, item.externalVersion(), records);
+        section = checkExternalVersion(plan, id, item.externalVersion(), records);
       }
       if (RetryWindow.isClosedTo(index, item)) {
         return WriteErrors.ROLLED_OVER;
@@ -278,10 +279,14 @@ public final class PrimaryWriter implements ShardWriter {
         document.checkAdmission();
         checkTimestampUnchanged(current, document, index);
         yield addWrite(
-            plan, item, current, document, current == null ? null : createEventSection());
+            plan,
+            item,
+            current,
+            document,
+            current == null && item.externalVersion() == null ? null : section);
       }
       case UPDATE -> planUpdate(plan, item, current, index);
-      case DELETE -> addWrite(plan, item, current, null, createEventSection());
+      case DELETE -> addWrite(plan, item, current, null, section);
     };
   }
 
@@ -299,10 +304,11 @@ public final class PrimaryWriter implements ShardWriter {
         current,
         document,
         external == null ? RecordPlan.computeNextVersion(current) : external.value(),
-        external == null ? section : new MergeSection.Versioned(external.allowsEqual()));
+        section);
   }
 
-  private static void checkExternalVersion(
+  /** Returns the section of the accepted operation. */
+  private static MergeSection checkExternalVersion(
       RecordPlan plan, String id, ExternalVersion external, LoggedRecords records)
       throws IOException {
     Long planned = plan.findPlannedVersion(id);
@@ -313,6 +319,8 @@ public final class PrimaryWriter implements ShardWriter {
     if (!logged.accepts(external)) {
       throw external.createConflict(id, logged.version());
     }
+    return new MergeSection.Versioned(
+        external.allowsEqual(), logged.origins().findFirstPut(external));
   }
 
   private @Nullable MergeSection createEventSection() {

@@ -142,8 +142,26 @@ public record DocumentOrigins(
   /** Returns the origins after a put, or else a delete, with an external version. */
   public DocumentOrigins applyVersioned(
       Origin origin, boolean putsDocument, ExternalVersion version) {
+    return applyVersioned(origin, putsDocument, version, Origin.NONE);
+  }
+
+  /** As the other overload. {@code firstPut} is {@link #findFirstPut} before the operation. */
+  public DocumentOrigins applyVersioned(
+      Origin origin, boolean putsDocument, ExternalVersion version, Origin firstPut) {
     return (putsDocument ? applyPut(origin, EventVersion.NONE) : applyDelete(origin))
-        .withVersioning(new Versioning(version, getUnversionedDelete()));
+        .withVersioning(
+            new Versioning(version, getUnversionedDelete(), putsDocument ? firstPut : Origin.NONE));
+  }
+
+  /** Returns the earliest known put of {@code version} if the base is such a put, or else none. */
+  public Origin findFirstPut(ExternalVersion version) {
+    if (!isPut
+        || versioning == null
+        || versioning.base() == null
+        || versioning.base().value() != version.value()) {
+      return Origin.NONE;
+    }
+    return versioning.firstPut().equals(Origin.NONE) ? base : versioning.firstPut();
   }
 
   public DocumentOrigins applyPut(Origin origin, EventVersion newEvent) {

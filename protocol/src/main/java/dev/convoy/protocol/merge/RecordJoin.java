@@ -39,7 +39,9 @@ final class RecordJoin {
 
   static DocumentRecord joinRecords(DocumentRecord own, DocumentRecord offered) {
     DocumentRecord resolved = resolveRemoval(offered, own);
-    return joinAccepted(voidStaleVersion(own, resolved), voidStaleVersion(resolved, own));
+    DocumentRecord first = voidRepeatedPut(own, resolved);
+    DocumentRecord second = voidRepeatedPut(resolved, own);
+    return joinAccepted(voidStaleVersion(first, second), voidStaleVersion(second, first));
   }
 
   /** Joins a delete whose version is unknown, and which therefore voids no later operation. */
@@ -73,6 +75,38 @@ final class RecordJoin {
         .filter(source -> !source.equals(joined.source()))
         .map(joined::withReplayedSource)
         .orElse(joined);
+  }
+
+  /**
+   * Moves the put of {@code side} back to the first one of its version, if {@code other} has a
+   * write without a version between them. That write raised the version, so the repetition is
+   * refused.
+   */
+  private static DocumentRecord voidRepeatedPut(DocumentRecord side, DocumentRecord other) {
+    DocumentOrigins origins = side.origins();
+    ExternalVersion version = origins.findExternalVersion();
+    Origin firstPut = version == null ? Origin.NONE : origins.findFirstPut(version);
+    DocumentOrigins written = other.origins();
+    boolean wasChanged =
+        !firstPut.equals(Origin.NONE)
+            && Stream.concat(
+                    Stream.of(
+                        written.findExternalVersion() == null
+                            ? written.base()
+                            : written.getUnversionedDelete()),
+                    written.fields().values().stream())
+                .anyMatch(write -> write.isAfter(firstPut) && origins.base().isAfter(write));
+    return wasChanged
+        ? side.withOrigins(
+            new DocumentOrigins(
+                firstPut,
+                true,
+                origins.lastDelete(),
+                origins.fields(),
+                origins.event(),
+                origins.lifetime(),
+                new Versioning(version, origins.getUnversionedDelete())))
+        : side;
   }
 
   /**
@@ -267,11 +301,24 @@ final class RecordJoin {
                   base.origins().findExternalVersion(),
                   Origin.max(
                       own.origins().getUnversionedDelete(),
-                      offered.origins().getUnversionedDelete())));
+                      offered.origins().getUnversionedDelete()),
+                  findFirstPut(base.origins(), List.of(own, offered))));
     }
     long version = Math.max(computeMinVersion(own, origins), computeMinVersion(offered, origins));
     return new DocumentRecord(
         own.id(), origins, version, buildSource(origins, base, List.of(own, offered)));
+  }
+
+  /** Returns the earliest put in {@code sides} whose version {@code base} repeats, or none. */
+  private static Origin findFirstPut(DocumentOrigins base, List<DocumentRecord> sides) {
+    ExternalVersion version = base.findExternalVersion();
+    return version == null || !base.isPut()
+        ? Origin.NONE
+        : sides.stream()
+            .map(side -> side.origins().findFirstPut(version))
+            .filter(put -> !put.equals(Origin.NONE) && base.base().isAfter(put))
+            .min(Comparator.naturalOrder())
+            .orElse(Origin.NONE);
   }
 
   private static Lifetime joinLifetimes(

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.Origin;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
@@ -243,6 +244,30 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
     west.write(type, "a", source);
 
     assertThat(west.findOrigins("a").lifetime().replayedSource()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void deleteInASecondTailRefusesTheRepetitionOfAnExternalVersion(
+      boolean isJoined, boolean isCompacted) throws IOException {
+    var version = new ExternalVersion(7, true);
+    home.putVersioned("b", version);
+    east.write(DELETE, "b", "");
+    if (!isJoined) {
+      west.follow(home, ALL_RECORDS);
+    }
+    west.startEpoch(3);
+    west.putVersioned("b", version);
+    west.putVersioned("b", version);
+    west.importTail(home);
+    if (isCompacted) {
+      compactLog(west);
+    }
+    assertThat(west.findSource("b")).isNotNull();
+
+    west.importTail(east);
+
+    assertThat(west.findSource("b")).isNull();
   }
 
   @Test

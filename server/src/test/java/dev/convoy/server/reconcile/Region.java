@@ -12,6 +12,7 @@ import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
@@ -216,6 +217,12 @@ final class Region implements MergeHost, Closeable {
   /** {@code source} has single quotes. */
   WriteResult write(WriteItem.Type type, String id, String source) {
     return writeAll(type, Collections.singletonList(id), source).getFirst();
+  }
+
+  void putVersioned(String id, ExternalVersion version) {
+    var item = new WriteItem(WriteItem.Type.INDEX, id, -1, -1, "{}".getBytes(UTF_8), 0, 2);
+    List<WriteItem> items = List.of(item.withExternalVersion(version));
+    runTask((taskWriter, entry) -> taskWriter.prepare(new RequestId(1, 1), items, entry));
   }
 
   /** Logs one record with an operation for each id. */
