@@ -25,7 +25,7 @@ The check is one method, `DocumentRecord.accepts`, for the primary, the join and
 
 The simulator writes a topic with redeliveries and unversioned deletes into every plain index. In 600 seeds it refused 36,381 versions and voided 374 in merges, and a mutant without the rule fails.
 
-The topic later gained `external_gte`, unversioned puts and updates, and writes before a join. That found [versions-1](bugs/versions-1-equal-version-revives-deleted-document.md) in 100 seeds.
+The topic later gained `external_gte`, unversioned puts and updates, and writes before a join. That found [versions-1](bugs/versions-1-equal-version-revives-deleted-document.md) in 100 seeds, and later [versions-2](bugs/versions-2-voided-put-returns-in-second-join.md).
 For an id with versions, `DocumentChecker` treats two kinds of write as optional, both by tail-recovery.md: unversioned values that a voided write replaced,
 and a joiner's write that its later put or the leader's copy of it supersedes. It does not check the conflict entries of an id that has puts with and without a version.
 

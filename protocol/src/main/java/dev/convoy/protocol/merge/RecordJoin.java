@@ -142,11 +142,14 @@ final class RecordJoin {
       DocumentRecord record, DocumentOrigins later, ExternalVersion version) {
     DocumentOrigins origins = record.origins();
     Collection<Origin> updates = origins.fields().values();
-    if (updates.stream().noneMatch(update -> update.isAfter(later.base()))
-        && !record.accepts(version)) {
+    ExternalVersion base = origins.findExternalVersion();
+    // A base without an external version leaves only the record's, which later updates can raise.
+    boolean usesRecordVersion =
+        (base == null && !origins.base().equals(Origin.NONE))
+            || updates.stream().noneMatch(update -> update.isAfter(later.base()));
+    if (usesRecordVersion && !record.accepts(version)) {
       return false;
     }
-    ExternalVersion base = origins.findExternalVersion();
     boolean wasChanged =
         later.getUnversionedDelete().isAfter(origins.base())
             || updates.stream().anyMatch(later.base()::isAfter);

@@ -38,21 +38,22 @@ class ExternalVersionJoinTest {
 
   @Test
   void updateOfAVoidedPutAppliesToTheHigherVersion() {
-    String patch = "{\"note\":1}";
-    DocumentOrigins origins =
-        createPut(2, new ExternalVersion(5, false))
-            .origins()
-            .applyUpdate(
-                createOrigin(2, 1),
-                FieldPath.listPaths(SourceObject.parse(patch.getBytes(StandardCharsets.UTF_8))));
-    var updated =
-        new DocumentRecord("id", origins, 6, ByteString.copyFromUtf8("{\"epoch\":2,\"note\":1}"));
+    DocumentRecord updated = createUpdatedPut();
 
     assertThat(
             joinBothWays(createPut(1, new ExternalVersion(7, false)), updated)
                 .source()
                 .toStringUtf8())
         .isEqualTo("{\"epoch\":1,\"note\":1}");
+  }
+
+  @Test
+  void voidedPutStaysVoidWhenItIsJoinedAgainAfterAPutWithoutAVersion() {
+    DocumentOrigins origins = DocumentOrigins.NONE.applyPut(createOrigin(1, 1), EventVersion.NONE);
+    var replaced = new DocumentRecord("id", origins, 8, ByteString.copyFromUtf8("{}"));
+
+    assertThat(joinBothWays(replaced, createUpdatedPut()).source().toStringUtf8())
+        .isEqualTo("{\"note\":1}");
   }
 
   @Test
@@ -119,6 +120,19 @@ class ExternalVersionJoinTest {
         DocumentOrigins.NONE.applyVersioned(createOrigin(epoch, 0), true, version),
         version.value(),
         ByteString.copyFromUtf8("{\"epoch\":%d}".formatted(epoch)));
+  }
+
+  /** Returns a put of version 5 in epoch 2, with an update. */
+  private static DocumentRecord createUpdatedPut() {
+    String patch = "{\"note\":1}";
+    DocumentOrigins origins =
+        createPut(2, new ExternalVersion(5, false))
+            .origins()
+            .applyUpdate(
+                createOrigin(2, 1),
+                FieldPath.listPaths(SourceObject.parse(patch.getBytes(StandardCharsets.UTF_8))));
+    return new DocumentRecord(
+        "id", origins, 6, ByteString.copyFromUtf8("{\"epoch\":2,\"note\":1}"));
   }
 
   private static Origin createOrigin(int epoch, long seqNo) {
