@@ -15,8 +15,9 @@ Pipelines run on the coordinator, between `selectBuckets` and rendering, so shar
 **Rejected.**
 
 - A heap of tuples that evicts buckets in one pass, as in OpenSearch: every sub-aggregation would have to reset a bucket, and slices could not share keys.
-- Lucene's expressions for scripts: three more libraries, a generated class per script, and other results than Painless (`1 / 2`, conditions as numbers).
-  `BucketScript` interprets the arithmetic subset and refuses the rest.
+- Lucene's expressions for scripts. Clients send Painless, and with version 10.6 `params.a * (1 / 2)` gave 5 where Painless gives 0, without an error.
+  It refused `return`, `2L` and `Math.round`, and took a condition as a number. Translating those needs a typed parser, which is most of `BucketScript`.
+  A warm compilation took 82 us of CPU against 7 us, on every node of every request, and the five jars have 1.1 MB.
 
 **Cost.** With another first source, every page scans its column twice.
 

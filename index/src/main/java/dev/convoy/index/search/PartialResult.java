@@ -11,6 +11,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -75,6 +76,12 @@ public record PartialResult(
 
   /** Writes the {@code hits} property of a search response. */
   public void renderHits(JsonOutput output, SearchRequest request, boolean totalAsInteger) {
+    renderHits(output, request, totalAsInteger, _ -> {});
+  }
+
+  /** {@code innerHits} is a result of {@link InnerHits#openRenderer}. */
+  public void renderHits(
+      JsonOutput output, SearchRequest request, boolean totalAsInteger, IntConsumer innerHits) {
     JsonGenerator json = output.getGenerator();
     json.writeObjectPropertyStart("hits");
     if (totalAsInteger) {
@@ -82,7 +89,7 @@ public record PartialResult(
     } else if (request.countLimit() >= 0) {
       TopHits.renderTotal(json, matchCount, request.countLimit());
     }
-    hits.render(output, request.hits());
+    hits.render(output, request.hits(), innerHits);
     json.writeEndObject();
   }
 

@@ -59,6 +59,7 @@ final class ResultCache {
     SearchRequest request = plan.request();
     if (!request.usesCache()
         || request.aggregations().isEmpty()
+        || !plan.lookup().getNamedQueries().isEmpty()
         || plan.heapBytes() > MAX_KEY_BYTES) {
       return null;
     }

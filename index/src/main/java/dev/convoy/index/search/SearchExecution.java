@@ -48,7 +48,7 @@ public final class SearchExecution {
   private final SearchBudget budget;
   private final HitQueue queue;
   private final Map<Mapping, SearchPlan> plans = new HashMap<>();
-  private final Map<ShardName, SearchedShard> shards = new HashMap<>();
+  private final Map<ShardName, HitQueue.Source> shards = new HashMap<>();
   private final List<byte[]> shardAggregations = new ArrayList<>();
   private final FieldDefinitions fields = new FieldDefinitions();
   private long matchCount;
@@ -83,8 +83,6 @@ public final class SearchExecution {
   }
 
   private record ShardName(String indexName, int shard) {}
-
-  private record SearchedShard(ShardSnapshot snapshot, SearchPlan plan) {}
 
   public SearchExecution(SearchRequest request, SearchBudget budget) {
     this.request = request;
@@ -326,7 +324,10 @@ public final class SearchExecution {
     if (task.hasHits || queue.getAddedCount() > countBefore) {
       shards.put(
           new ShardName(indexName, task.snapshot.getShardId().shard()),
-          new SearchedShard(task.snapshot, task.plan));
+          new HitQueue.Source(
+              task.snapshot,
+              task.plan.decorator(),
+              () -> task.plan.openSearcher(task.snapshot, task.layout, budget)));
     }
     if (result.aggregations() != null) {
       shardAggregations.add(result.aggregations());
@@ -372,8 +373,7 @@ public final class SearchExecution {
   }
 
   private TopHits fetchDocuments() {
-    return queue.fetchDocuments(
-        hit -> getShard(hit).snapshot, hit -> getShard(hit).plan.decorator(), budget);
+    return queue.fetchDocuments(this::getShard, budget);
   }
 
   private SearchPlan compilePlan(Mapping mapping) {
@@ -385,7 +385,7 @@ public final class SearchExecution {
     return plan;
   }
 
-  private SearchedShard getShard(Hit hit) {
+  private HitQueue.Source getShard(Hit hit) {
     return Objects.requireNonNull(shards.get(new ShardName(hit.indexName(), hit.shard())));
   }
 

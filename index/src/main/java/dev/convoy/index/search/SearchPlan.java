@@ -1,17 +1,21 @@
 package dev.convoy.index.search;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.hit.FieldFetcher;
 import dev.convoy.index.search.hit.Highlighter;
 import dev.convoy.index.search.hit.HitDecorator;
 import dev.convoy.index.search.hit.HitPlan;
+import dev.convoy.index.search.hit.NamedQueries;
 import dev.convoy.index.search.match.MatchPlan;
 import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.QuerySize;
+import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
@@ -45,6 +49,11 @@ record SearchPlan(
     return hits.isNewestFirst() && !request.hits().needsScores();
   }
 
+  SnapshotSearcher openSearcher(ShardSnapshot snapshot, ShardLayout layout, SearchBudget budget) {
+    return new SnapshotSearcher(
+        snapshot, layout.index(), request.aliases().listAliases(layout.index()), budget);
+  }
+
   /** Throws a 400 if the mapping cannot run {@code request}. */
   static SearchPlan compile(SearchRequest request, FieldLookup lookup, QuerySize size) {
     checkStoredFields(request, lookup.getMapping());
@@ -52,7 +61,7 @@ record SearchPlan(
     return create(
         request,
         lookup,
-        QueryCompiler.compile(request.query(), lookup, request.nowMillis(), size),
+        QueryCompiler.compileWithNames(request.query(), lookup, request.nowMillis(), size),
         size,
         null);
   }
@@ -97,7 +106,8 @@ record SearchPlan(
         new HitDecorator(
             new Highlighter(
                 request.body().path("highlight"), lookup.getMapping(), query.remainder()),
-            new FieldFetcher(request.body(), lookup.getMapping())),
+            new FieldFetcher(request.body(), lookup.getMapping()),
+            NamedQueries.create(lookup)),
         size.getByteCount(),
         rejection,
         postFilterPlan);

@@ -154,9 +154,7 @@ final class ShardSearch {
 
   private SnapshotSearcher getSearcher() {
     if (searcher == null) {
-      searcher =
-          new SnapshotSearcher(
-              snapshot, layout.index(), request.aliases().listAliases(layout.index()), budget);
+      searcher = plan.openSearcher(snapshot, layout, budget);
     }
     return searcher;
   }

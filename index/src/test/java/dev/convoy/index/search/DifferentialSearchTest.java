@@ -13,6 +13,7 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchCache;
 import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.index.search.hit.HitDecorator;
+import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.QuerySize;
@@ -246,7 +247,8 @@ final class DifferentialSearchTest {
                   plan.hits(),
                   context,
                   request.hits().size() == 0 ? List.of() : matches)
-              .fetchDocuments(_ -> snapshot, _ -> HitDecorator.NONE, budget);
+              .fetchDocuments(
+                  _ -> HitQueue.Source.create(context.getSearcher(), HitDecorator.NONE), budget);
       byte[] aggregations =
           ReferenceAggregator.aggregateMatches(request.aggregations(), context, matches);
       return renderResult(

@@ -96,6 +96,18 @@ final class Transcript {
     for (String name : IGNORED_PROPERTIES) {
       body.findParents(name).forEach(parent -> ((ObjectNode) parent).remove(name));
     }
+    // OpenSearch lists these in the order of a hash table.
+    for (JsonNode hit : body.findParents("matched_queries")) {
+      ((ObjectNode) hit)
+          .set(
+              "matched_queries",
+              Json.MAPPER.valueToTree(
+                  hit.get("matched_queries")
+                      .valueStream()
+                      .map(JsonNode::asString)
+                      .sorted()
+                      .toList()));
+    }
     return body;
   }
 

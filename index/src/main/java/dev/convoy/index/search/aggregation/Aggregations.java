@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -70,12 +71,28 @@ public final class Aggregations {
       SearchBudget budget,
       boolean typedKeys,
       JsonOutput output) {
-    Bucket root = createBucket(budget);
-    output.limitGrowth(budget);
     var context = new RenderContext(output, fields, budget, typedKeys);
+    mergeResults(shardResults, context).renderChildren(context);
+  }
+
+  /**
+   * Like {@link #render}, for only the sub-aggregations of the first aggregation's bucket at an
+   * index.
+   */
+  public IntConsumer openBucketRenderer(
+      List<byte[]> shardResults, RenderedFields fields, SearchBudget budget, JsonOutput output) {
+    var context = new RenderContext(output, fields, budget, false);
+    List<Map.Entry<Object, Bucket>> buckets =
+        mergeResults(shardResults, context).getChildBuckets(0).listShown(context);
+    return index -> buckets.get(index).getValue().renderChildren(context);
+  }
+
+  private Bucket mergeResults(List<byte[]> shardResults, RenderContext context) {
+    Bucket root = createBucket(context.budget);
+    context.output.limitGrowth(context.budget);
     shardResults.forEach(result -> root.mergeFrom(new ByteReader(result), context));
     pipelines.applySteps(List.of(Map.entry(0L, root)), context);
-    root.renderChildren(context);
+    return root;
   }
 
   Bucket createBucket(SearchBudget budget) {
@@ -206,6 +223,7 @@ public final class Aggregations {
       case "terms" -> new TermsAggregation(body, children, nowMillis);
       case "histogram", "date_histogram" ->
           new HistogramAggregation(type, body, children, nowMillis);
+      case "auto_date_histogram" -> new AutoDateAggregation(body, children, nowMillis);
       case "range", "date_range" -> new RangeAggregation(type, body, children, nowMillis);
       case "filter", "missing" -> new FilterAggregation(type, body, children, nowMillis);
       case "filters" -> new FiltersAggregation(body, children, nowMillis);

@@ -1,7 +1,6 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.search.aggregator.Aggregator;
-import dev.convoy.index.search.aggregator.BucketPlan;
 import dev.convoy.index.search.aggregator.BucketSelection;
 import dev.convoy.index.search.aggregator.MetricPath;
 import dev.convoy.index.search.aggregator.ShardContext;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.LongFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +35,8 @@ abstract class BucketAggregation implements Aggregation {
   abstract void resolveOwnFields(FieldLookup lookup);
 
   /** Returns the keys of the shard's documents, and which buckets the shard sends. */
-  abstract BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories)
-      throws IOException;
+  abstract Aggregator.Factory planBuckets(
+      ShardContext shard, List<Aggregator.Factory> childFactories) throws IOException;
 
   /** Returns the buckets of the result in their order, before pipelines change them. */
   abstract List<Map.Entry<Object, Bucket>> selectBuckets(Buckets buckets, RenderContext context);
@@ -50,6 +50,11 @@ abstract class BucketAggregation implements Aggregation {
 
   int compareKeys(Object left, Object right) {
     return Values.compare(left, right);
+  }
+
+  /** Returns the first value of each key's interval, or null unless this is a histogram. */
+  @Nullable LongFunction<Number> findKeyScale() {
+    return null;
   }
 
   /** Returns the text by which a pipeline names a bucket. */

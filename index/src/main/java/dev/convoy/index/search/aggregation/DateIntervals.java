@@ -16,6 +16,7 @@ import java.time.temporal.TemporalUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import org.apache.lucene.internal.hppc.LongArrayList;
@@ -85,6 +86,16 @@ final class DateIntervals implements HistogramAggregation.Intervals {
     if (length == 0) {
       throw Options.createError("[%s] must be at least 1ms but was [%s]".formatted(key, text));
     }
+    return create(unit, length, offsetMillis, zone);
+  }
+
+  static DateIntervals ofCalendarUnit(String name, ZoneId zone) {
+    TemporalUnit unit = Objects.requireNonNull(findCalendarUnit(name));
+    return create(unit, unit.getDuration().toMillis(), 0, zone);
+  }
+
+  private static DateIntervals create(
+      @Nullable TemporalUnit unit, long length, long offsetMillis, ZoneId zone) {
     return new DateIntervals(
         unit != null && unit.isDateBased()
             ? millis -> roundToDate(millis, unit, zone)

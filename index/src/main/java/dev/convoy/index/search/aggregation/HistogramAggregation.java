@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -93,6 +94,11 @@ final class HistogramAggregation extends BucketAggregation {
     // The empty buckets stop at the limit, so a pipeline must not hide that it is exceeded.
     RenderContext.checkBucketCount(entries.size());
     return entries;
+  }
+
+  @Override
+  LongFunction<Number> findKeyScale() {
+    return intervals::getKey;
   }
 
   @Override

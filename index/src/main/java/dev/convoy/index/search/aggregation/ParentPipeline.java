@@ -12,7 +12,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,7 +52,7 @@ final class ParentPipeline {
     boolean isSequential = SEQUENTIAL_TYPES.contains(type);
     if (parent == null
         || parent instanceof FilterAggregation
-        || (isSequential && !(parent instanceof HistogramAggregation))) {
+        || (isSequential && parent.findKeyScale() == null)) {
       throw ConvoyException.illegalArgument(
           "[%s] [%s] requires a parent %s"
               .formatted(type, name, isSequential ? "histogram" : "with several buckets"));
@@ -102,7 +104,7 @@ final class ParentPipeline {
 
   private Pipelines.Step createDerivative() {
     var path = new BucketPath(getSinglePath(options), parent.children);
-    HistogramAggregation.Intervals intervals = ((HistogramAggregation) parent).intervals;
+    LongFunction<Number> keyScale = Objects.requireNonNull(parent.findKeyScale());
     String unit = options.findString("unit");
     double unitMillis = unit == null ? 0 : (double) DateIntervals.parseUnitMillis(unit);
     return (buckets, context) -> {
@@ -110,7 +112,7 @@ final class ParentPipeline {
       double previousKey = 0;
       for (Map.Entry<Object, Bucket> entry : buckets) {
         Double value = path.findValue(entry, policy, context);
-        double key = intervals.getKey((Long) entry.getKey()).doubleValue();
+        double key = keyScale.apply((Long) entry.getKey()).doubleValue();
         if (value != null && previous != null) {
           Map<String, Double> metrics = new LinkedHashMap<>(Map.of("value", value - previous));
           if (unit != null) {

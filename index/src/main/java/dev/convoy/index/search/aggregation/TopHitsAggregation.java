@@ -12,6 +12,7 @@ import dev.convoy.index.search.hit.HitDecorator;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.HitRequest;
+import dev.convoy.index.search.hit.NamedQueries;
 import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.model.ByteReader;
 import java.util.List;
@@ -73,7 +74,8 @@ final class TopHitsAggregation implements Aggregation {
   }
 
   HitDecorator createDecorator(FieldLookup lookup) {
-    return new HitDecorator(Highlighter.NONE, new FieldFetcher(body, lookup.getMapping()));
+    return new HitDecorator(
+        Highlighter.NONE, new FieldFetcher(body, lookup.getMapping()), NamedQueries.create(lookup));
   }
 
   HitPlan createPlan(FieldLookup lookup) {

@@ -136,6 +136,13 @@ final class BucketAggregator implements Aggregator {
     }
   }
 
+  /** Writes what {@link #writeTo} does for a parent without documents. */
+  static void writeNoBuckets(ByteWriter output) {
+    output.writeVarLong(0);
+    output.writeVarLong(0);
+    output.writeVarLong(0);
+  }
+
   /** Returns the keys with documents below {@code parent}. */
   long[] listKeys(int parent) {
     return Arrays.stream(table.groupBuckets(new int[] {parent}).apply(0))

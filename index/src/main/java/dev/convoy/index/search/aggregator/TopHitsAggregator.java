@@ -21,6 +21,7 @@ public final class TopHitsAggregator implements Aggregator {
   private static final int STATE_BYTES = 160;
 
   private final Plan plan;
+  private final HitQueue.Source source;
   private final SearchBudget budget;
   private final BucketStates<HitQueue> queues;
   private int[] matchCounts = IntsRef.EMPTY_INTS;
@@ -39,6 +40,7 @@ public final class TopHitsAggregator implements Aggregator {
 
   private TopHitsAggregator(Plan plan, SearchBudget budget) {
     this.plan = plan;
+    this.source = HitQueue.Source.create(plan.searcher, plan.decorator);
     this.budget = budget;
     this.queues = new BucketStates<>(() -> new HitQueue(plan.request), STATE_BYTES, budget);
   }
@@ -88,9 +90,6 @@ public final class TopHitsAggregator implements Aggregator {
   @Override
   public void writeTo(int bucket, ByteWriter output) {
     output.writeVarLong(matchCounts[bucket]);
-    queues
-        .getState(bucket)
-        .fetchDocuments(_ -> plan.searcher.getSnapshot(), _ -> plan.decorator, budget)
-        .writeTo(output);
+    queues.getState(bucket).fetchDocuments(_ -> source, budget).writeTo(output);
   }
 }

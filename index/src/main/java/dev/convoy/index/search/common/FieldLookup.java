@@ -7,8 +7,10 @@ import dev.convoy.model.ConvoyException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ public final class FieldLookup {
   private final boolean usesKeywordText;
   private final Map<String, ConvoyException> mismatches = new LinkedHashMap<>();
   private final FieldDefinitions aggregatedFields = new FieldDefinitions();
+  private final Map<String, Query> namedQueries = new TreeMap<>();
 
   /** {@code targetDefinitions} is null if the target has no other mapping. */
   public FieldLookup(
@@ -84,5 +87,10 @@ public final class FieldLookup {
   /** Returns the mutable set of definitions under which aggregations read this mapping. */
   public FieldDefinitions getAggregatedFields() {
     return aggregatedFields;
+  }
+
+  /** Returns the mutable map of the clauses of the request's query that have a {@code _name}. */
+  public Map<String, Query> getNamedQueries() {
+    return namedQueries;
   }
 }

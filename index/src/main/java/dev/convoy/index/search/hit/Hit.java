@@ -2,8 +2,10 @@ package dev.convoy.index.search.hit;
 
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.search.common.Values;
+import dev.convoy.index.search.common.WireLists;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +26,13 @@ public record Hit(
     @Nullable Object collapseKey,
     @Nullable StoredDocument document,
     byte[] highlight,
-    byte[] fields) {
+    byte[] fields,
+    List<String> matchedQueries) {
   static final byte[] NO_JSON = {};
 
   private static final int HAS_DOCUMENT = 1;
   private static final int HAS_FIELDS = 2;
+  private static final int HAS_MATCHED_QUERIES = 4;
 
   /** Creates a hit that is not fetched yet. */
   Hit(
@@ -38,7 +42,8 @@ public record Hit(
       float score,
       @Nullable Object[] sortValues,
       @Nullable Object collapseKey) {
-    this(indexName, shard, seqNo, score, sortValues, collapseKey, null, NO_JSON, NO_JSON);
+    this(
+        indexName, shard, seqNo, score, sortValues, collapseKey, null, NO_JSON, NO_JSON, List.of());
   }
 
   public static Hit readFrom(ByteReader input) {
@@ -61,7 +66,10 @@ public record Hit(
         collapseKey,
         (flags & HAS_DOCUMENT) != 0 ? readDocument(input) : null,
         input.readByteArray(),
-        (flags & HAS_FIELDS) != 0 ? input.readByteArray() : NO_JSON);
+        (flags & HAS_FIELDS) != 0 ? input.readByteArray() : NO_JSON,
+        (flags & HAS_MATCHED_QUERIES) != 0
+            ? WireLists.readList(input, ByteReader::readString)
+            : List.of());
   }
 
   public void writeTo(ByteWriter output) {
@@ -74,7 +82,10 @@ public record Hit(
       Values.write(output, value);
     }
     Values.write(output, collapseKey);
-    output.writeByte((document != null ? HAS_DOCUMENT : 0) | (fields.length > 0 ? HAS_FIELDS : 0));
+    output.writeByte(
+        (document != null ? HAS_DOCUMENT : 0)
+            | (fields.length > 0 ? HAS_FIELDS : 0)
+            | (matchedQueries.isEmpty() ? 0 : HAS_MATCHED_QUERIES));
     if (document != null) {
       writeDocument(document, output);
     }
@@ -82,15 +93,31 @@ public record Hit(
     if (fields.length > 0) {
       output.writeByteArray(fields);
     }
+    if (!matchedQueries.isEmpty()) {
+      WireLists.writeList(output, matchedQueries, (name, _) -> output.writeString(name));
+    }
   }
 
   public Hit withDocument(@Nullable StoredDocument fetched) {
-    return withDocument(fetched, NO_JSON, NO_JSON);
+    return withDocument(fetched, NO_JSON, NO_JSON, List.of());
   }
 
-  Hit withDocument(@Nullable StoredDocument fetched, byte[] newHighlight, byte[] newFields) {
+  Hit withDocument(
+      @Nullable StoredDocument fetched,
+      byte[] newHighlight,
+      byte[] newFields,
+      List<String> newMatchedQueries) {
     return new Hit(
-        indexName, shard, seqNo, score, sortValues, collapseKey, fetched, newHighlight, newFields);
+        indexName,
+        shard,
+        seqNo,
+        score,
+        sortValues,
+        collapseKey,
+        fetched,
+        newHighlight,
+        newFields,
+        newMatchedQueries);
   }
 
   boolean isInShardOf(Hit other) {

@@ -5,6 +5,7 @@ import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.index.search.common.Values;
+import dev.convoy.index.search.query.SnapshotSearcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The best hits seen so far, at most one per collapse key. The insertion order has no effect. */
@@ -82,22 +84,34 @@ public final class HitQueue {
     }
   }
 
-  /**
-   * Returns the hits in order with their documents. {@code snapshots} must hold the missing ones.
-   */
-  public TopHits fetchDocuments(
-      Function<Hit, ShardSnapshot> snapshots,
-      Function<Hit, HitDecorator> decorators,
-      SearchBudget budget) {
-    if (hits.size() > 1 && hits.first().document() == null) {
-      prefetchDocuments(snapshots.apply(hits.first()));
+  /** An open shard, from which hits are fetched. Only named queries need a searcher. */
+  public record Source(
+      ShardSnapshot snapshot, HitDecorator decorator, Supplier<SnapshotSearcher> searcher) {
+    public static Source create(SnapshotSearcher searcher, HitDecorator decorator) {
+      return new Source(searcher.getSnapshot(), decorator, () -> searcher);
     }
+  }
+
+  /** Returns the hits in order with their documents. {@code sources} must hold the missing ones. */
+  public TopHits fetchDocuments(Function<Hit, Source> sources, SearchBudget budget) {
+    if (hits.size() > 1 && hits.first().document() == null) {
+      prefetchDocuments(sources.apply(hits.first()).snapshot());
+    }
+    Map<Source, Map<Long, List<String>>> names = HashMap.newHashMap(0);
     List<Hit> fetched = new ArrayList<>(hits.size());
     for (Hit hit : hits) {
-      fetched.add(
-          hit.document() == null
-              ? fetchDocument(hit, snapshots.apply(hit), decorators.apply(hit), budget)
-              : hit);
+      if (hit.document() != null) {
+        fetched.add(hit);
+        continue;
+      }
+      Source source = sources.apply(hit);
+      List<String> matchedQueries =
+          source.decorator().namedQueries().isEmpty()
+              ? List.of()
+              : names
+                  .computeIfAbsent(source, _ -> findNames(source, hit, budget))
+                  .getOrDefault(hit.seqNo(), List.of());
+      fetched.add(fetchDocument(hit, source, matchedQueries, budget));
     }
     return new TopHits(fetched, maxScore);
   }
@@ -123,8 +137,20 @@ public final class HitQueue {
     return new TopHits(List.copyOf(hits), maxScore);
   }
 
+  private Map<Long, List<String>> findNames(Source source, Hit first, SearchBudget budget) {
+    return ShardReadException.attributeFailure(
+        source.snapshot().getShardId(),
+        () ->
+            source
+                .decorator()
+                .namedQueries()
+                .findNames(source.searcher().get(), listSeqNos(first), budget));
+  }
+
   private Hit fetchDocument(
-      Hit hit, ShardSnapshot snapshot, HitDecorator decorator, SearchBudget budget) {
+      Hit hit, Source source, List<String> matchedQueries, SearchBudget budget) {
+    ShardSnapshot snapshot = source.snapshot();
+    HitDecorator decorator = source.decorator();
     StoredDocument stored =
         ShardReadException.attributeFailure(
             snapshot.getShardId(), () -> snapshot.readDocument(hit.seqNo()));
@@ -132,7 +158,8 @@ public final class HitQueue {
         hit.withDocument(
             request.source().apply(stored),
             decorator.highlighter().highlightSource(stored.source(), budget),
-            decorator.fields().fetchFields(stored.source()));
+            decorator.fields().fetchFields(stored.source()),
+            matchedQueries);
     long byteCount = estimateDocumentBytes(fetched);
     long reusedBytes = Math.min(evictedBytes, byteCount);
     evictedBytes -= reusedBytes;
@@ -146,23 +173,35 @@ public final class HitQueue {
     return document == null
         ? 0
         : HIT_BYTES
-            + 2L * (document.source().length + hit.highlight().length + hit.fields().length);
+            + 2L
+                * (document.source().length
+                    + hit.highlight().length
+                    + hit.fields().length
+                    + countCharacters(hit.matchedQueries()));
+  }
+
+  private static int countCharacters(List<String> names) {
+    return names.isEmpty() ? 0 : names.stream().mapToInt(name -> name.length() + Long.BYTES).sum();
   }
 
   private static @Nullable Object getGroupKey(Hit hit) {
     return hit.collapseKey() == null ? null : Values.formatKey(hit.collapseKey());
   }
 
-  /** Covers the shard of the first hit, which usually has most of them. */
-  private void prefetchDocuments(ShardSnapshot snapshot) {
-    Hit first = hits.first();
+  /** Returns the sequence numbers of the hits in the shard of {@code first}. */
+  private long[] listSeqNos(Hit first) {
     long[] seqNos = new long[hits.size()];
     int count = 0;
     for (Hit hit : hits) {
       seqNos[count] = hit.seqNo();
       count += hit.isInShardOf(first) ? 1 : 0;
     }
-    long[] selected = Arrays.copyOf(seqNos, count);
+    return Arrays.copyOf(seqNos, count);
+  }
+
+  /** Covers the shard of the first hit, which usually has most of them. */
+  private void prefetchDocuments(ShardSnapshot snapshot) {
+    long[] selected = listSeqNos(hits.first());
     ShardReadException.attributeFailure(
         snapshot.getShardId(),
         () -> {

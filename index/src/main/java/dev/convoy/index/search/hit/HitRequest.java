@@ -59,7 +59,13 @@ public record HitRequest(
     }
     String collapseField =
         options.has("collapse")
-            ? Options.parse("collapse", options.get("collapse"), "field").getString("field")
+            ? Options.parse(
+                    "collapse",
+                    options.get("collapse"),
+                    "field",
+                    "inner_hits",
+                    "max_concurrent_group_searches")
+                .getString("field")
             : null;
     if (keys.size() == 1 && keys.getFirst().field().equals(collapseField)) {
       keys.set(0, keys.getFirst().withSmallestValue());

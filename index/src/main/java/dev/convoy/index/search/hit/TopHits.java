@@ -8,6 +8,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.Json;
 import java.util.List;
+import java.util.function.IntConsumer;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -48,11 +49,19 @@ public record TopHits(List<Hit> hits, float maxScore) {
 
   /** Writes the {@code max_score} and {@code hits} properties of a {@code hits} object. */
   public void render(JsonOutput output, HitRequest request) {
+    render(output, request, _ -> {});
+  }
+
+  /** {@code extension} may add properties to each hit, which it knows by its index in the page. */
+  public void render(JsonOutput output, HitRequest request, IntConsumer extension) {
     JsonGenerator json = output.getGenerator();
     renderScore(json, "max_score", maxScore);
     json.writeArrayPropertyStart("hits");
     for (int i = request.from(); i < hits.size(); i++) {
+      json.writeStartObject();
       renderHit(output, request, hits.get(i));
+      extension.accept(i - request.from());
+      json.writeEndObject();
     }
     json.writeEndArray();
   }
@@ -60,7 +69,6 @@ public record TopHits(List<Hit> hits, float maxScore) {
   private static void renderHit(JsonOutput output, HitRequest request, Hit hit) {
     JsonGenerator json = output.getGenerator();
     StoredDocument document = hit.getFetchedDocument();
-    json.writeStartObject();
     json.writeStringProperty("_index", hit.indexName());
     if (request.showsId()) {
       json.writeStringProperty("_id", document.id());
@@ -86,7 +94,9 @@ public record TopHits(List<Hit> hits, float maxScore) {
       }
       json.writeEndArray();
     }
-    json.writeEndObject();
+    if (!hit.matchedQueries().isEmpty()) {
+      json.writePOJOProperty("matched_queries", hit.matchedQueries());
+    }
   }
 
   private static void renderFields(JsonOutput output, HitRequest request, Hit hit) {

@@ -3,6 +3,7 @@ package dev.convoy.index.search.match;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.Scores;
+import dev.convoy.index.search.common.SearchBudget;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +46,12 @@ public final class DocumentSet implements Scores {
     this.docs = docs;
     this.words = words;
     this.scores = scores;
+  }
+
+  /** Returns the set of {@code ascending}, which is not empty, without scores. */
+  public static DocumentSet create(LeafReaderContext leaf, int[] ascending, SearchBudget budget) {
+    var range = new SegmentRange(leaf, ascending[0], ascending[ascending.length - 1] + 1, budget);
+    return new DocumentSet(range, ascending.length, ascending, null, new float[] {Float.NaN});
   }
 
   public LeafReaderContext getLeaf() {

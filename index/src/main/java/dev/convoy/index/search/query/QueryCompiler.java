@@ -6,7 +6,9 @@ import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -18,6 +20,7 @@ import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Compiles one query of the DSL against a mapping. Invalid input throws a 400. */
 public final class QueryCompiler {
@@ -33,7 +36,21 @@ public final class QueryCompiler {
               "must_not",
               Occur.MUST_NOT));
 
+  /** The options of these queries are below the name of their field. */
+  private static final Set<String> FIELD_CLAUSE_TYPES =
+      Set.of(
+          "term",
+          "range",
+          "prefix",
+          "wildcard",
+          "fuzzy",
+          "regexp",
+          "match",
+          "match_phrase",
+          "match_phrase_prefix");
+
   private final FieldLookup lookup;
+  private final Map<String, Query> namedQueries = new HashMap<>();
   private final boolean compilesSuperset;
   private final TermQueries termQueries;
   private final TextQueries textQueries;
@@ -51,6 +68,15 @@ public final class QueryCompiler {
   /** Compiles {@code query}. A missing node matches every document. */
   public static Query compile(JsonNode query, FieldLookup lookup, long nowMillis, QuerySize size) {
     return new QueryCompiler(lookup, nowMillis, size, false).compileRoot(query);
+  }
+
+  /** Like {@link #compile}, and adds the named clauses to {@link FieldLookup#getNamedQueries}. */
+  public static Query compileWithNames(
+      JsonNode query, FieldLookup lookup, long nowMillis, QuerySize size) {
+    var compiler = new QueryCompiler(lookup, nowMillis, size, false);
+    Query compiled = compiler.compileRoot(query);
+    lookup.getNamedQueries().putAll(compiler.namedQueries);
+    return compiled;
   }
 
   /**
@@ -110,6 +136,23 @@ public final class QueryCompiler {
     Map.Entry<String, JsonNode> entry = Options.getSingleEntry("query", clause);
     String type = entry.getKey();
     JsonNode body = entry.getValue();
+    if (!findOptions(type, body).has("_name")) {
+      return compileBody(type, body, depth);
+    }
+    JsonNode unnamed = body.deepCopy();
+    String name =
+        Options.toText("_name", ((ObjectNode) findOptions(type, unnamed)).remove("_name"));
+    SearchLimits.checkLimit("[_name] length", name.length(), SearchLimits.MAX_PATTERN_LENGTH);
+    Query query = compileBody(type, unnamed, depth);
+    namedQueries.put(name, query);
+    return query;
+  }
+
+  private static JsonNode findOptions(String type, JsonNode body) {
+    return body.size() == 1 && FIELD_CLAUSE_TYPES.contains(type) ? body.iterator().next() : body;
+  }
+
+  private Query compileBody(String type, JsonNode body, int depth) {
     return switch (type) {
       case "match_all" ->
           applyBoost(MatchAllDocsQuery.INSTANCE, Options.parse(type, body, "boost"));

@@ -132,7 +132,8 @@ public final class ReferenceAggregator {
           output.writeVarLong(matches.size());
           collectHits(hits.request, hits.createPlan(shard.getLookup()), shard, matches)
               .fetchDocuments(
-                  _ -> shard.getSearcher().getSnapshot(), _ -> HitDecorator.NONE, shard.getBudget())
+                  _ -> HitQueue.Source.create(shard.getSearcher(), HitDecorator.NONE),
+                  shard.getBudget())
               .writeTo(output);
         }
         default -> throw new IllegalArgumentException("no reference for " + aggregation.getClass());

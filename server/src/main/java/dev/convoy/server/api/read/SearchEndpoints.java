@@ -1,5 +1,6 @@
 package dev.convoy.server.api.read;
 
+import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ConvoyException;
@@ -7,6 +8,7 @@ import dev.convoy.model.Quantities;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
+import dev.convoy.server.read.coordinator.CompletedRead;
 import dev.convoy.server.read.coordinator.PinnedTarget;
 import dev.convoy.server.read.coordinator.ReadRoutes;
 import dev.convoy.server.read.coordinator.SearchParameters;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code _search} and {@code _count}. */
@@ -66,11 +69,17 @@ record SearchEndpoints(SearchService searches, ScrollService scrolls, SearchWarm
     if (body.has("pit")) {
       return searchPointInTime(request, body, extraProperties);
     }
-    SearchRequest search = parseSearch(request, body);
-    return searches.searchTarget(
+    return SearchService.respond(
         request,
-        search,
-        read -> SearchService.renderResponse(request, search, read, extraProperties));
+        parseSearch(request, body),
+        new SearchService.Target() {
+          @Override
+          public <T> CompletableFuture<T> search(
+              SearchRequest search, Function<CompletedRead<PartialResult>, T> finisher) {
+            return searches.searchTarget(request, search, finisher);
+          }
+        },
+        extraProperties);
   }
 
   private CompletableFuture<RestResponse> searchPointInTime(
@@ -92,14 +101,19 @@ record SearchEndpoints(SearchService searches, ScrollService scrolls, SearchWarm
             PointInTime.parse(pit.getString("id")),
             Quantities.parseDuration("keep_alive", pit.getString("keep_alive", "0")),
             false);
-    return searches
-        .resolveSearch(target, search)
-        .thenCompose(
-            resolved ->
-                searches.searchPinnedTarget(
-                    target,
-                    resolved,
-                    read -> SearchService.renderResponse(request, search, read, properties)));
+    return SearchService.respond(
+        request,
+        search,
+        new SearchService.Target() {
+          @Override
+          public <T> CompletableFuture<T> search(
+              SearchRequest unresolved, Function<CompletedRead<PartialResult>, T> finisher) {
+            return searches
+                .resolveSearch(target, unresolved)
+                .thenCompose(resolved -> searches.searchPinnedTarget(target, resolved, finisher));
+          }
+        },
+        properties);
   }
 
   private static SearchRequest parseSearch(RestRequest request, ObjectNode body) {

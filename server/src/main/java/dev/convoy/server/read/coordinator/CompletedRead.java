@@ -32,6 +32,19 @@ public record CompletedRead<R>(
         state, shardCount, results, freshness.combine(other), failures, budget);
   }
 
+  /**
+   * Returns the outcome of {@code earlier}, with the failures, staleness and budget of this read.
+   */
+  CompletedRead<R> followRead(CompletedRead<R> earlier) {
+    return new CompletedRead<>(
+        earlier.state,
+        earlier.shardCount,
+        earlier.results,
+        freshness.combine(earlier.freshness),
+        earlier.failures.isEmpty() ? failures : earlier.failures,
+        budget);
+  }
+
   /** Returns the argument of {@link #withResult}. */
   public R getResult() {
     return results.getFirst();

@@ -1,8 +1,10 @@
 package dev.convoy.server.read.coordinator;
 
 import dev.convoy.index.search.FieldResolver;
+import dev.convoy.index.search.InnerHits;
 import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchRequest;
+import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import tools.jackson.core.JsonGenerator;
 
 /** Runs searches over the current or pinned snapshots of a target, and renders their responses. */
@@ -76,12 +79,55 @@ public record SearchService(ReadCoordinator coordinator, SearchPlanner planner) 
         read -> finisher.apply(read.shardCount() == 0 ? read.addFreshness(unknownAge) : read));
   }
 
+  /** Runs searches over one target. */
+  public interface Target {
+    <T> CompletableFuture<T> search(
+        SearchRequest search, Function<CompletedRead<PartialResult>, T> finisher);
+  }
+
+  /** Runs {@code search}, then that of its {@link InnerHits} if any, and renders the response. */
+  public static CompletableFuture<RestResponse> respond(
+      RestRequest request,
+      SearchRequest search,
+      Target target,
+      Map<String, Object> extraProperties) {
+    if (!InnerHits.areRequested(search)) {
+      return target.search(search, read -> renderResponse(request, search, read, extraProperties));
+    }
+    return target
+        .search(search, read -> read)
+        .thenCompose(
+            collapsed -> {
+              SearchRequest groups = InnerHits.createSearch(search, collapsed.getResult().hits());
+              return target.search(
+                  groups,
+                  read ->
+                      renderResponse(
+                          request,
+                          search,
+                          read.followRead(collapsed),
+                          extraProperties,
+                          output ->
+                              InnerHits.openRenderer(
+                                  groups, read.getResult(), read.budget(), output)));
+            });
+  }
+
   /** Renders a search response that starts with {@code extraProperties}. */
   public static RestResponse renderResponse(
       RestRequest request,
       SearchRequest search,
       CompletedRead<PartialResult> read,
       Map<String, Object> extraProperties) {
+    return renderResponse(request, search, read, extraProperties, _ -> _ -> {});
+  }
+
+  private static RestResponse renderResponse(
+      RestRequest request,
+      SearchRequest search,
+      CompletedRead<PartialResult> read,
+      Map<String, Object> extraProperties,
+      Function<JsonOutput, IntConsumer> innerHits) {
     PartialResult result = read.getResult();
     return ReadRoutes.renderObject(
         200,
@@ -92,7 +138,11 @@ public record SearchService(ReadCoordinator coordinator, SearchPlanner planner) 
           json.writeNumberProperty("took", ReadRoutes.getElapsedMillis(request));
           json.writeBooleanProperty("timed_out", read.hasTimedOut());
           read.renderSummary(json);
-          result.renderHits(output, search, request.getBoolean("rest_total_hits_as_int", false));
+          result.renderHits(
+              output,
+              search,
+              request.getBoolean("rest_total_hits_as_int", false),
+              innerHits.apply(output));
           result.renderAggregations(
               output, search, read.budget(), request.getBoolean("typed_keys", false));
         });
