@@ -75,7 +75,8 @@ ORDER_SHAPES: dict[str, Callable[[Literals], Search]] = {
     "orders: months > country": lambda v: search_orders(v.two_days, aggs=nest_aggregation(
         "months", {"date_histogram": {"field": "promised", "calendar_interval": "month", "time_zone": "America/New_York"}},
         build_terms("buyer.country", 5, REVENUE))),
-    "orders: hourly buyers": lambda v: search_orders(v.two_days, aggs=build_timeline("1h", build_distinct("buyer.email"))),
+    "orders: hourly buyers": lambda v: search_orders(
+        build_filter(v.two_days, build_term("is_gift", False)), aggs=build_timeline("1h", build_distinct("buyer.email"))),
     "orders: funnel": lambda v: search_orders(v.two_days, aggs=nest_aggregation("stages", {"filters": {"other_bucket": True, "filters": {
         "gift": build_term("is_gift", True), "large": build_range("total", v.size / 10, 2000), "reviewed": build_exists("review")}}},
         build_metrics("total", "avg"))),

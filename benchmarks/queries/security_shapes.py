@@ -66,7 +66,7 @@ SECURITY_SHAPES: dict[str, Callable[[Literals], Search]] = {
     "security: brute force": lambda v: search_events(build_filter(v.two_days, FAILED, build_term("action", "login")), aggs=build_terms(
         "source.ip", 20, build_distinct("user"), min_doc_count=3)),
     "security: port scans": lambda v: search_events(
-        build_filter(v.two_hours), aggs=build_terms("source.ip", 1, build_distinct("target.port"), order={"distinct": "desc"})),
+        build_filter(v.two_hours, DENIED), aggs=build_terms("source.ip", 1, build_distinct("target.port"), order={"distinct": "desc"})),
     "security: top talkers": lambda v: search_events(v.two_days, aggs=build_terms("source.ip", 10, {**BYTE_SUM, **build_terms("target.ip", 3)})),
     "security: flows": lambda v: search_events(build_filter(v.two_days, DENIED), aggs={"flows": {"multi_terms": {
         "terms": [{"field": "source.ip"}, {"field": "target.ip"}, {"field": "target.port"}], "size": 10}}}),
@@ -75,7 +75,8 @@ SECURITY_SHAPES: dict[str, Callable[[Literals], Search]] = {
     "security: ports > bytes": lambda v: search_events(v.two_days, aggs=build_terms("target.port", 7, build_metrics("bytes", "stats"))),
     "security: first and last seen": lambda v: search_events(v.two_days, aggs=build_terms("user", 1000, build_metrics("@timestamp", "min", "max"))),
     "security: rules > last alert": lambda v: search_events(v.two_days, aggs=build_terms("rules", 25, {"last": {"top_hits": {"size": 1, "sort": NEWEST_FIRST}}})),
-    "security: heat map": lambda v: search_events(v.two_days, aggs=build_timeline("1h", {"risks": {"histogram": {"field": "risk", "interval": 10}}})),
+    "security: heat map": lambda v: search_events(
+        build_filter(v.two_days, build_term("outcome", "success")), aggs=build_timeline("1h", {"risks": {"histogram": {"field": "risk", "interval": 10}}})),
     "security: team > timeline > quantiles": lambda v: search_events(
         v.two_days, aggs=build_terms("labels.team", 5, build_timeline("6h", build_quantiles("nanos")))),
     "security: rate of a host": lambda v: search_events(build_filter(v.two_days, draw_host(v)), aggs=build_timeline("10m", BYTE_SUM)),

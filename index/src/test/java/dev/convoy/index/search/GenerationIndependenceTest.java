@@ -393,9 +393,10 @@ final class GenerationIndependenceTest {
 
     for (String text : List.of(oldText, newText)) {
       String body =
-          "{'aggs':{'a':{'terms':{'field':'v','include':['%s']}},'b':{'terms':{'field':'v','exclude':['%<s']}}}}";
+          "{'aggs':{'a':{'terms':{'field':'v','include':['%s']}},'b':{'terms':{'field':'v','exclude':['%<s']}}}}"
+              .formatted(text);
       assertThat(
-              SearchableShard.searchNodes(List.of(generations), body.formatted(text))
+              SearchableShard.searchNodes(List.of(generations), body)
                   .findValuesAsString("doc_count"))
           .containsExactly("2");
     }

@@ -25,6 +25,14 @@ interface Aggregation {
   Aggregator.Factory planShard(ShardContext shard, Map<Object, Aggregator.Factory> siblings)
       throws IOException;
 
+  /**
+   * Like {@link #planShard}, for an aggregation whose only parent bucket has all of the matches.
+   */
+  default Aggregator.Factory planRoot(ShardContext shard, Map<Object, Aggregator.Factory> siblings)
+      throws IOException {
+    return planShard(shard, siblings);
+  }
+
   /** Returns the metrics by which a parent can order its buckets. */
   default List<String> listMetricNames() {
     return List.of();

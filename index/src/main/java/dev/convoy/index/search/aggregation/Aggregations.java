@@ -61,7 +61,12 @@ public final class Aggregations {
 
   /** Returns the serialized result of one shard. */
   public byte[] aggregateShard(ShardContext shard) throws IOException {
-    return shard.aggregateMatches(planShard(shard));
+    List<Aggregator.Factory> factories = new ArrayList<>();
+    Map<Object, Aggregator.Factory> siblings = new HashMap<>();
+    for (Aggregation aggregation : aggregations) {
+      factories.add(aggregation.planRoot(shard, siblings));
+    }
+    return shard.aggregateMatches(factories);
   }
 
   /** Merges the results of {@link #aggregateShard} and writes one property per aggregation. */

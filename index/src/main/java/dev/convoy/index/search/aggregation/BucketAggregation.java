@@ -1,7 +1,10 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.search.aggregator.Aggregator;
+import dev.convoy.index.search.aggregator.BucketPlan;
 import dev.convoy.index.search.aggregator.BucketSelection;
+import dev.convoy.index.search.aggregator.FilterKeys;
+import dev.convoy.index.search.aggregator.FinishedAggregator;
 import dev.convoy.index.search.aggregator.MetricPath;
 import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.FieldLookup;
@@ -10,6 +13,7 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +24,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.LongFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -87,6 +92,34 @@ abstract class BucketAggregation implements Aggregation {
   public Aggregator.Factory planShard(ShardContext shard, Map<Object, Aggregator.Factory> siblings)
       throws IOException {
     return planBuckets(shard, children.planShard(shard));
+  }
+
+  /**
+   * Aggregates the matches of each of {@code queries} by themselves, so no other document is read.
+   * Returns what {@link #planRoot} does for buckets whose keys are the queries' indexes.
+   */
+  final Aggregator.Factory aggregateQueries(
+      ShardContext shard, List<JsonNode> queries, long nowMillis) throws IOException {
+    var keys = new FilterKeys(queries, nowMillis, shard);
+    var output = new ByteWriter(256);
+    int[] indexes =
+        IntStream.range(0, queries.size())
+            .filter(index -> readsUnmatchedDocuments() || !keys.listMatches(index).isEmpty())
+            .toArray();
+    BucketPlan.writeHeader(indexes.length, output);
+    for (int index : indexes) {
+      keys.writeKey(index, output);
+      byte[] result;
+      try (SearchBudget budget = shard.getBudget().createChild()) {
+        result =
+            children.aggregateShard(
+                new ShardContext(
+                    shard.getSearcher(), shard.getLookup(), budget, keys.listMatches(index)));
+      }
+      shard.getBudget().reserveBytes(2L * result.length);
+      output.writeBytes(result, 0, result.length);
+    }
+    return new FinishedAggregator(new ByteReader(output.array(), 0, output.length()));
   }
 
   final List<BucketSelection.Criterion> parseOrder(JsonNode order) {

@@ -31,6 +31,12 @@ import tools.jackson.databind.JsonNode;
 final class CompositeAggregation extends BucketAggregation {
   private static final int WINDOW_GROWTH = 8;
 
+  /** Up to this many keys are counted in an array. It bounds the heap of a page. */
+  private static final int MAX_COUNTED_KEY_COUNT = 1 << 18;
+
+  private static final List<BucketSelection.Criterion> BY_KEY =
+      List.of(new BucketSelection.Criterion(true, null, false));
+
   final List<CompositeSource> sources;
   private final int size;
   final JsonNode after;
@@ -83,12 +89,19 @@ final class CompositeAggregation extends BucketAggregation {
       if (window.lastTerm() == null) {
         return super.planShard(shard, siblings);
       }
-      OrderedKeys page = findPage(window.matches());
-      if (page.count == size
-          && first.compareValues(decodeKey(page, size - 1L).getFirst(), window.lastTerm()) <= 0) {
-        ShardContext matches = window.matches();
+      ShardContext matches = window.matches();
+      OrderedKeys remaining = openRemainingKeys(matches);
+      long[] pageKeys = listPageKeys(matches, remaining);
+      if (pageKeys.length == size
+          && first.compareValues(
+                  decodeKey(remaining, pageKeys[size - 1]).getFirst(), window.lastTerm())
+              <= 0) {
         return matches.aggregateAhead(
-            new BucketPlan(matches, page, BucketSelection.ALL, children.planShard(matches)));
+            new BucketPlan(
+                matches,
+                selectPage(remaining, pageKeys),
+                BucketSelection.ALL,
+                children.planShard(matches)));
       }
     }
   }
@@ -96,16 +109,32 @@ final class CompositeAggregation extends BucketAggregation {
   @Override
   BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories)
       throws IOException {
-    return new BucketPlan(shard, findPage(shard), BucketSelection.ALL, childFactories);
+    OrderedKeys keys = openRemainingKeys(shard);
+    if (keys.count <= MAX_COUNTED_KEY_COUNT
+        && (keys.count <= 2L * size || !sources.getFirst().isTimestamp(shard))) {
+      return new BucketPlan(
+          shard, keys, new BucketSelection(size, BY_KEY, new long[0], false), childFactories);
+    }
+    return new BucketPlan(
+        shard, selectPage(keys, listPageKeys(shard, keys)), BucketSelection.ALL, childFactories);
   }
 
-  private OrderedKeys findPage(ShardContext shard) throws IOException {
+  /** Returns the keys after {@link #after}. */
+  private OrderedKeys openRemainingKeys(ShardContext shard) throws IOException {
     List<OrderedKeys> parts = new ArrayList<>();
     for (CompositeSource source : sources) {
       parts.add(source.openKeys(shard));
     }
     OrderedKeys keys = OrderedKeys.combineParts(shard, parts);
-    return keys.retainKeys(listPageKeys(shard, keys, findFirstKey(shard, keys)));
+    long firstKey = findFirstKey(shard, keys);
+    return keys.selectWindow(firstKey, keys.count - firstKey);
+  }
+
+  private OrderedKeys selectPage(OrderedKeys keys, long[] pageKeys) {
+    long end = pageKeys.length == 0 ? 0 : pageKeys[pageKeys.length - 1] + 1;
+    return end <= (long) WINDOW_GROWTH * size
+        ? keys.selectWindow(0, end)
+        : keys.retainKeys(pageKeys);
   }
 
   private List<@Nullable Object> decodeKey(OrderedKeys keys, long key) {
@@ -189,11 +218,26 @@ final class CompositeAggregation extends BucketAggregation {
     return low;
   }
 
-  /** Returns the lowest {@link #size} keys of the matches from {@code firstKey} on, ascending. */
-  private long[] listPageKeys(ShardContext shard, OrderedKeys keys, long firstKey)
-      throws IOException {
+  /**
+   * Returns the lowest {@link #size} keys of the matches, ascending. It first counts a window of
+   * keys, in slices. By time, that window starts small, because the blocks outside it are not read.
+   */
+  private long[] listPageKeys(ShardContext shard, OrderedKeys keys) throws IOException {
+    long windowSize = sources.getFirst().isTimestamp(shard) ? 2L * size : MAX_COUNTED_KEY_COUNT;
+    for (; windowSize <= MAX_COUNTED_KEY_COUNT; windowSize *= WINDOW_GROWTH) {
+      long[] listed =
+          shard.listDistinctKeys(keys.selectWindow(0, Math.min(windowSize, keys.count)));
+      if (listed.length >= size || windowSize >= keys.count) {
+        return Arrays.copyOf(listed, Math.min(size, listed.length));
+      }
+    }
+    return scanPageKeys(shard, keys);
+  }
+
+  /** Like {@link #listPageKeys}, for keys of which few occur. */
+  private long[] scanPageKeys(ShardContext shard, OrderedKeys keys) throws IOException {
     SearchBudget budget = shard.getBudget();
-    var lowest = new LowestKeys(size, firstKey, keys.count - 1, budget);
+    var lowest = new LowestKeys(size, keys.count - 1, budget);
     var batchKeys = new BatchKeys();
     for (DocumentSet matches : shard.listMatches()) {
       OrderedKeys.BoundedReader reader = keys.openReader(matches.getLeaf(), budget);
@@ -204,7 +248,7 @@ final class CompositeAggregation extends BucketAggregation {
           batch -> {
             if (!lowest.isComplete()) {
               budget.checkDeadline();
-              reader.readKeys(batch, firstKey, lowest.maxKey, batchKeys);
+              reader.readKeys(batch, 0, lowest.maxKey, batchKeys);
               for (int i = 0; i < batchKeys.getCount(); i++) {
                 lowest.addKey(batchKeys.getKeys()[i]);
               }
@@ -224,21 +268,21 @@ final class CompositeAggregation extends BucketAggregation {
     long maxKey;
 
     private final int size;
-    private final long minKey;
+
     private int sortedCount;
 
-    LowestKeys(int size, long minKey, long maxKey, SearchBudget budget) {
+    LowestKeys(int size, long maxKey, SearchBudget budget) {
       int capacity = 2 * size + Long.SIZE;
       budget.reserveBytes((long) Long.BYTES * capacity);
       this.keys = new long[capacity];
       this.size = size;
-      this.minKey = minKey;
+
       this.maxKey = maxKey;
     }
 
     /** Returns whether every possible key up to {@link #maxKey} has been seen. */
     boolean isComplete() {
-      return sortedCount > maxKey - minKey;
+      return sortedCount > maxKey;
     }
 
     void addKey(long key) {

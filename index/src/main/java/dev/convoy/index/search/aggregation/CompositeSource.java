@@ -2,6 +2,7 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.aggregator.KeySource;
 import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.aggregator.ValueSource;
@@ -71,6 +72,10 @@ final class CompositeSource {
         && values.missingTerm() == null
         && !isDescending
         && (start.isMissingNode() ? missing != OrderedKeys.Missing.FIRST : start.isString());
+  }
+
+  boolean isTimestamp(ShardContext shard) {
+    return field.openValues(shard).field().equals(Mapping.TIMESTAMP_FIELD);
   }
 
   OrderedKeys openKeys(ShardContext shard) throws IOException {

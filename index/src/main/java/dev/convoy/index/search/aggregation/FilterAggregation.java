@@ -61,6 +61,14 @@ final class FilterAggregation extends BucketAggregation {
   }
 
   @Override
+  public Aggregator.Factory planRoot(ShardContext shard, Map<Object, Aggregator.Factory> siblings)
+      throws IOException {
+    return needsScores()
+        ? planShard(shard, siblings)
+        : aggregateQueries(shard, List.of(query), nowMillis);
+  }
+
+  @Override
   BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories)
       throws IOException {
     return new BucketPlan(

@@ -58,6 +58,12 @@ final class FiltersAggregation extends BucketAggregation {
   }
 
   @Override
+  public Aggregator.Factory planRoot(ShardContext shard, Map<Object, Aggregator.Factory> siblings)
+      throws IOException {
+    return needsScores() ? planShard(shard, siblings) : aggregateQueries(shard, queries, nowMillis);
+  }
+
+  @Override
   BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories)
       throws IOException {
     return new BucketPlan(

@@ -3,6 +3,7 @@ package dev.convoy.index.search.aggregation;
 import dev.convoy.index.search.aggregator.BatchKeys;
 import dev.convoy.index.search.aggregator.KeySource;
 import dev.convoy.index.search.aggregator.ShardContext;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.Values;
@@ -10,9 +11,10 @@ import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.apache.lucene.index.LeafReaderContext;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a tuple of fields, numbered from 0 in the order of their values. A key is a number in
@@ -68,6 +70,11 @@ abstract class OrderedKeys implements KeySource {
     return left;
   }
 
+  /** Returns only {@code windowSize} keys from {@code firstKey} on, numbered from 0. */
+  OrderedKeys selectWindow(long firstKey, long windowSize) {
+    return new WindowKeys(this, firstKey, windowSize);
+  }
+
   /** Returns only the keys that are in {@code ascending}, numbered by their position there. */
   OrderedKeys retainKeys(long[] ascending) {
     return new RetainedKeys(this, ascending);
@@ -107,20 +114,36 @@ abstract class OrderedKeys implements KeySource {
     return retainKeys(shard.listDistinctKeys(this));
   }
 
-  private static int getRow(int @Nullable [] rows, int index) {
-    return rows == null ? index : rows[index];
+  private static int[] getRows(BatchKeys keys) {
+    return Objects.requireNonNullElse(keys.getRows(), ColumnValues.IDENTITY_ROWS);
   }
 
-  /** The positions of a source's keys in the order of their values. */
-  private record Ranks(long count, LongUnaryOperator rankOfKey, LongUnaryOperator keyOfRank) {
+  private static boolean hasDistinctRows(int[] rows, int count) {
+    int signs = 0;
+    for (int i = 1; i < count; i++) {
+      signs |= rows[i] - rows[i - 1] - 1;
+    }
+    return signs >= 0;
+  }
+
+  /**
+   * The positions of a source's keys in the order of their values. {@code converter} replaces keys
+   * by those.
+   */
+  private record Ranks(long count, Consumer<BatchKeys> converter, LongUnaryOperator keyOfRank) {
     static Ranks shiftKeys(long minKey, long count) {
-      return new Ranks(count, key -> key - minKey, rank -> rank + minKey);
+      return new Ranks(count, keys -> keys.transformKeys(1, -minKey), rank -> rank + minKey);
     }
 
     static Ranks searchKeys(long[] ascending) {
       return new Ranks(
           ascending.length,
-          key -> Arrays.binarySearch(ascending, key),
+          keys -> {
+            long[] values = keys.getKeys();
+            for (int i = 0; i < keys.getCount(); i++) {
+              values[i] = Arrays.binarySearch(ascending, values[i]);
+            }
+          },
           rank -> ascending[(int) rank]);
     }
 
@@ -130,7 +153,15 @@ abstract class OrderedKeys implements KeySource {
       for (int rank = 0; rank < order.length; rank++) {
         ranks[order[rank]] = rank;
       }
-      return new Ranks(order.length, key -> ranks[(int) key], rank -> order[(int) rank]);
+      return new Ranks(
+          order.length,
+          keys -> {
+            long[] values = keys.getKeys();
+            for (int i = 0; i < keys.getCount(); i++) {
+              values[i] = ranks[(int) values[i]];
+            }
+          },
+          rank -> order[(int) rank]);
     }
   }
 
@@ -160,24 +191,16 @@ abstract class OrderedKeys implements KeySource {
       Reader reader = source.openSegment(leaf, budget);
       var values = new BatchKeys();
       return (batch, minKey, maxKey, keys) -> {
-        reader.readKeys(batch, values);
-        long[] sourceKeys = values.getKeys();
-        int[] rows = values.getRows();
-        boolean addsMissing = missingKey >= minKey && missingKey <= maxKey;
-        int nextRow = 0;
-        keys.clear();
-        for (int i = 0, valueCount = values.getCount(); i < valueCount; i++) {
-          if (addsMissing) {
-            addMissingKeys(nextRow, getRow(rows, i), keys, budget);
-            nextRow = getRow(rows, i) + 1;
-          }
-          long key = firstKey + step * ranks.rankOfKey.applyAsLong(sourceKeys[i]);
-          if (((key - minKey) | (maxKey - key)) >= 0) {
-            keys.addKey(getRow(rows, i), key, budget);
-          }
+        reader.readKeys(batch, keys);
+        ranks.converter.accept(keys);
+        if (step != 1 || firstKey != 0) {
+          keys.transformKeys(step, firstKey);
         }
-        if (addsMissing) {
-          addMissingKeys(nextRow, batch.getCount(), keys, budget);
+        if (missingKey >= minKey && missingKey <= maxKey && keys.getRows() != null) {
+          addMissingKeys(batch.getCount(), keys, values, budget);
+        }
+        if (minKey > 0 || maxKey < count - 1) {
+          keys.retainBetween(minKey, maxKey, budget);
         }
       };
     }
@@ -197,9 +220,27 @@ abstract class OrderedKeys implements KeySource {
       }
     }
 
-    private void addMissingKeys(int fromRow, int toRow, BatchKeys keys, SearchBudget budget) {
-      for (int row = fromRow; row < toRow; row++) {
-        keys.addKey(row, missingKey, budget);
+    private void addMissingKeys(
+        int rowCount, BatchKeys keys, BatchKeys scratch, SearchBudget budget) {
+      int valueCount = keys.getCount();
+      int[] rows = scratch.resetToList(valueCount, budget);
+      long[] values = scratch.getKeys();
+      System.arraycopy(Objects.requireNonNull(keys.getRows()), 0, rows, 0, valueCount);
+      System.arraycopy(keys.getKeys(), 0, values, 0, valueCount);
+      if (hasDistinctRows(rows, valueCount)) {
+        long[] target = keys.resetToOnePerDocument(rowCount);
+        Arrays.fill(target, 0, rowCount, missingKey);
+        for (int i = 0; i < valueCount; i++) {
+          target[rows[i]] = values[i];
+        }
+        return;
+      }
+      keys.clear();
+      for (int row = 0, next = 0; row < rowCount; row++) {
+        do {
+          keys.addKey(
+              row, next < valueCount && rows[next] == row ? values[next++] : missingKey, budget);
+        } while (next < valueCount && rows[next] == row);
       }
     }
 
@@ -225,31 +266,81 @@ abstract class OrderedKeys implements KeySource {
       BoundedReader rightReader = right.openReader(leaf, budget);
       var leftKeys = new BatchKeys();
       var rightKeys = new BatchKeys();
+      var selected = new DocumentBatch();
+      int[] selectedDocs = new int[ColumnValues.BATCH_SIZE];
       return (batch, minKey, maxKey, keys) -> {
         keys.clear();
         if (count == 0) {
           return;
         }
         leftReader.readKeys(batch, minKey / right.count, maxKey / right.count, leftKeys);
-        if (leftKeys.getCount() == 0) {
+        int leftCount = leftKeys.getCount();
+        int[] leftRows = leftKeys.getRows();
+        if (leftCount == 0) {
           return;
         }
-        rightReader.readKeys(batch, 0, right.count - 1, rightKeys);
-        int[] rightRows = rightKeys.getRows();
-        int rightCount = rightKeys.getCount();
-        for (int i = 0, start = 0; i < leftKeys.getCount(); i++) {
-          int row = getRow(leftKeys.getRows(), i);
-          while (start < rightCount && getRow(rightRows, start) < row) {
-            start++;
+        if (leftRows == null) {
+          rightReader.readKeys(batch, 0, right.count - 1, keys);
+          addHighDigits(leftKeys.getKeys(), keys);
+        } else if (hasDistinctRows(leftRows, leftCount)) {
+          // Only the documents with a left key are read again.
+          int[] docs = batch.getDocs();
+          for (int i = 0; i < leftCount; i++) {
+            selectedDocs[i] = docs[leftRows[i]];
           }
-          for (int j = start; j < rightCount && getRow(rightRows, j) == row; j++) {
-            long key = leftKeys.getKeys()[i] * right.count + rightKeys.getKeys()[j];
-            if (key >= minKey && key <= maxKey) {
-              keys.addKey(row, key, budget);
-            }
+          selected.setDocuments(selectedDocs, leftCount);
+          rightReader.readKeys(selected, 0, right.count - 1, rightKeys);
+          addHighDigits(leftKeys.getKeys(), rightKeys);
+          int[] indexes = getRows(rightKeys);
+          int[] rows = keys.resetToList(rightKeys.getCount(), budget);
+          System.arraycopy(rightKeys.getKeys(), 0, keys.getKeys(), 0, keys.getCount());
+          for (int i = 0; i < keys.getCount(); i++) {
+            rows[i] = leftRows[indexes[i]];
           }
+        } else {
+          rightReader.readKeys(batch, 0, right.count - 1, rightKeys);
+          addCombinations(leftKeys, rightKeys, minKey, maxKey, keys, budget);
+        }
+        if (minKey > 0 || maxKey < count - 1) {
+          keys.retainBetween(minKey, maxKey, budget);
         }
       };
+    }
+
+    /** {@code leftKeys} has one element per row of {@code rightKeys}. */
+    private void addHighDigits(long[] leftKeys, BatchKeys rightKeys) {
+      long[] keys = rightKeys.getKeys();
+      int[] rows = getRows(rightKeys);
+      long radix = right.count;
+      for (int i = 0, end = rightKeys.getCount(); i < end; i++) {
+        keys[i] += leftKeys[rows[i]] * radix;
+      }
+    }
+
+    private void addCombinations(
+        BatchKeys leftKeys,
+        BatchKeys rightKeys,
+        long minKey,
+        long maxKey,
+        BatchKeys keys,
+        SearchBudget budget) {
+      int[] leftRows = getRows(leftKeys);
+      int[] rightRows = getRows(rightKeys);
+      long[] highs = leftKeys.getKeys();
+      long[] lows = rightKeys.getKeys();
+      int rightCount = rightKeys.getCount();
+      for (int i = 0, start = 0; i < leftKeys.getCount(); i++) {
+        int row = leftRows[i];
+        while (start < rightCount && rightRows[start] < row) {
+          start++;
+        }
+        for (int j = start; j < rightCount && rightRows[j] == row; j++) {
+          long key = highs[i] * right.count + lows[j];
+          if (key >= minKey && key <= maxKey) {
+            keys.addKey(row, key, budget);
+          }
+        }
+      }
     }
 
     @Override
@@ -262,6 +353,39 @@ abstract class OrderedKeys implements KeySource {
     public void writeKey(long key, ByteWriter output) {
       left.writeKey(key / right.count, output);
       right.writeKey(key % right.count, output);
+    }
+  }
+
+  private static final class WindowKeys extends OrderedKeys {
+    private final OrderedKeys source;
+    private final long firstKey;
+
+    WindowKeys(OrderedKeys source, long firstKey, long count) {
+      super(count);
+      this.source = source;
+      this.firstKey = firstKey;
+    }
+
+    @Override
+    BoundedReader openReader(LeafReaderContext leaf, SearchBudget budget) throws IOException {
+      BoundedReader reader = source.openReader(leaf, budget);
+      return (batch, minKey, maxKey, keys) -> {
+        keys.clear();
+        if (minKey <= maxKey) {
+          reader.readKeys(batch, firstKey + minKey, firstKey + maxKey, keys);
+          keys.transformKeys(1, -firstKey);
+        }
+      };
+    }
+
+    @Override
+    public void prepareKeys(long[] keys) {
+      source.prepareKeys(Arrays.stream(keys).map(key -> firstKey + key).toArray());
+    }
+
+    @Override
+    public void writeKey(long key, ByteWriter output) {
+      source.writeKey(firstKey + key, output);
     }
   }
 
@@ -285,10 +409,12 @@ abstract class OrderedKeys implements KeySource {
           return;
         }
         reader.readKeys(batch, ascending[(int) minKey], ascending[(int) maxKey], values);
+        int[] rows = getRows(values);
+        long[] sourceKeys = values.getKeys();
         for (int i = 0; i < values.getCount(); i++) {
-          int position = Arrays.binarySearch(ascending, values.getKeys()[i]);
+          int position = Arrays.binarySearch(ascending, sourceKeys[i]);
           if (position >= 0) {
-            keys.addKey(getRow(values.getRows(), i), position, budget);
+            keys.addKey(rows[i], position, budget);
           }
         }
       };

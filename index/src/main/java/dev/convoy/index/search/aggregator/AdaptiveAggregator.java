@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 
@@ -77,8 +76,8 @@ public final class AdaptiveAggregator implements Aggregator {
   }
 
   @Override
-  public boolean tryCollectSegment(LeafReaderContext leaf) {
-    return spans.tryCollectSegment(leaf);
+  public boolean tryCollectMatches(DocumentSet matches) {
+    return spans.tryCollectMatches(matches);
   }
 
   @Override
@@ -110,7 +109,7 @@ public final class AdaptiveAggregator implements Aggregator {
   public void writeTo(int parent, ByteWriter output) {
     Result result = resultsByParent.get(parent);
     if (result == null) {
-      BucketAggregator.writeNoBuckets(output);
+      BucketPlan.writeHeader(0, output);
     } else {
       result.aggregator.writeTo(result.bucket, output);
     }

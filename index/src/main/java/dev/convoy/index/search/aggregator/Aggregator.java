@@ -5,7 +5,6 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
-import org.apache.lucene.index.LeafReaderContext;
 
 /**
  * The state of one aggregation for every bucket of its parent, on one shard and one thread.
@@ -21,10 +20,10 @@ public interface Aggregator {
   SegmentCollector openSegment(DocumentSet matches) throws IOException;
 
   /**
-   * Adds all documents of a segment to bucket 0 from its metadata, in place of {@link
+   * Adds {@code matches} to bucket 0 from their segment's metadata, in place of {@link
    * #openSegment}. Returns false if it has to read them.
    */
-  default boolean tryCollectSegment(LeafReaderContext leaf) {
+  default boolean tryCollectMatches(DocumentSet matches) {
     return false;
   }
 

@@ -4,6 +4,7 @@ import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.SearchBudget;
 import java.util.Arrays;
+import java.util.Objects;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.LongsRef;
@@ -40,11 +41,11 @@ public final class BatchKeys {
     return rows;
   }
 
-  boolean isCommon() {
+  public boolean isCommon() {
     return isCommon;
   }
 
-  long getCommonKey() {
+  public long getCommonKey() {
     return commonKey;
   }
 
@@ -67,7 +68,7 @@ public final class BatchKeys {
   /**
    * Returns the array into which the caller writes the key of each of {@code newCount} documents.
    */
-  long[] resetToOnePerDocument(int newCount) {
+  public long[] resetToOnePerDocument(int newCount) {
     ownKeys = ArrayUtil.growNoCopy(ownKeys, newCount);
     keys = ownKeys;
     rows = null;
@@ -84,18 +85,107 @@ public final class BatchKeys {
     isCommon = false;
   }
 
+  /**
+   * Starts a list of {@code newCount} keys, which the caller writes into {@link #getKeys} and
+   * {@link #getRows}. It may call {@link #truncate} afterwards.
+   */
+  public int[] resetToList(int newCount, SearchBudget budget) {
+    clear();
+    ensureCapacity(newCount, budget);
+    count = newCount;
+    return ownRows;
+  }
+
+  public void truncate(int newCount) {
+    count = newCount;
+  }
+
   /** {@code row} must not be below that of the previous key. */
   public void addKey(int row, long key, SearchBudget budget) {
-    if (count >= ownRows.length || count >= ownKeys.length) {
-      int capacity = Math.max(Long.SIZE, 2 * count);
-      budget.reserveBytes((long) (Long.BYTES + Integer.BYTES) * (capacity - count));
+    ensureCapacity(count + 1, budget);
+    ownRows[count] = row;
+    ownKeys[count++] = key;
+  }
+
+  /**
+   * Like {@link #addKey} for each of {@code addedRows}. Unless rows ascend, the list is only input
+   * for {@link #sortByRow}.
+   */
+  void addRows(int[] addedRows, int addedCount, long key, SearchBudget budget) {
+    ensureCapacity(count + addedCount, budget);
+    System.arraycopy(addedRows, 0, ownRows, count, addedCount);
+    Arrays.fill(ownKeys, count, count + addedCount, key);
+    count += addedCount;
+  }
+
+  /**
+   * Takes the list of {@code source} in the order of rows. {@code scratch} is longer than a batch.
+   */
+  void sortByRow(BatchKeys source, int[] scratch, SearchBudget budget) {
+    int[] sourceRows = source.ownRows;
+    int[] targetRows = resetToList(source.count, budget);
+    Arrays.fill(scratch, 0);
+    for (int i = 0; i < count; i++) {
+      scratch[sourceRows[i] + 1]++;
+    }
+    for (int row = 1; row < scratch.length; row++) {
+      scratch[row] += scratch[row - 1];
+    }
+    for (int i = 0; i < count; i++) {
+      int index = scratch[sourceRows[i]]++;
+      targetRows[index] = sourceRows[i];
+      ownKeys[index] = source.ownKeys[i];
+    }
+  }
+
+  /** Keeps the keys from {@code minKey} to {@code maxKey}. The differences must not overflow. */
+  public void retainBetween(long minKey, long maxKey, SearchBudget budget) {
+    if (isCommon) {
+      if (commonKey < minKey || commonKey > maxKey) {
+        clear();
+      }
+      return;
+    }
+    long[] source = keys;
+    int sourceCount = count;
+    long signs = 0;
+    for (int i = 0; i < sourceCount; i++) {
+      signs |= (source[i] - minKey) | (maxKey - source[i]);
+    }
+    if (signs >= 0) {
+      return;
+    }
+    int[] sourceRows = Objects.requireNonNullElse(rows, ColumnValues.IDENTITY_ROWS);
+    int[] targetRows = resetToList(sourceCount, budget);
+    long[] target = keys;
+    int keptCount = 0;
+    for (int i = 0; i < sourceCount; i++) {
+      long key = source[i];
+      target[keptCount] = key;
+      targetRows[keptCount] = sourceRows[i];
+      keptCount += (int) (~((key - minKey) | (maxKey - key)) >>> 63);
+    }
+    count = keptCount;
+  }
+
+  /** Adds {@code offset} to each key times {@code factor}. */
+  public void transformKeys(long factor, long offset) {
+    commonKey = commonKey * factor + offset;
+    long[] values = keys;
+    for (int i = 0, end = isCommon ? 0 : count; i < end; i++) {
+      values[i] = values[i] * factor + offset;
+    }
+  }
+
+  private void ensureCapacity(int minCapacity, SearchBudget budget) {
+    if (minCapacity > ownRows.length || minCapacity > ownKeys.length) {
+      int capacity = Math.max(Math.max(Long.SIZE, minCapacity), 2 * ownRows.length);
+      budget.reserveBytes((long) (Long.BYTES + Integer.BYTES) * (capacity - ownRows.length));
       ownKeys = Arrays.copyOf(ownKeys, capacity);
       ownRows = Arrays.copyOf(ownRows, capacity);
       keys = ownKeys;
       rows = ownRows;
     }
-    ownRows[count] = row;
-    ownKeys[count++] = key;
   }
 
   /** Keeps one of each document's equal keys. */

@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.util.IntsRef;
@@ -57,10 +56,11 @@ final class BucketAggregator implements Aggregator {
   }
 
   @Override
-  public boolean tryCollectSegment(LeafReaderContext leaf) {
+  public boolean tryCollectMatches(DocumentSet matches) {
     return children.isEmpty()
+        && matches.isWholeSegment()
         && plan.keys.tryCountSegment(
-            leaf,
+            matches.getLeaf(),
             (key, documentCount) -> {
               int bucket = table.addBucket(0, key);
               table.counts[bucket] += documentCount;
@@ -134,13 +134,6 @@ final class BucketAggregator implements Aggregator {
         }
       }
     }
-  }
-
-  /** Writes what {@link #writeTo} does for a parent without documents. */
-  static void writeNoBuckets(ByteWriter output) {
-    output.writeVarLong(0);
-    output.writeVarLong(0);
-    output.writeVarLong(0);
   }
 
   /** Returns the keys with documents below {@code parent}. */

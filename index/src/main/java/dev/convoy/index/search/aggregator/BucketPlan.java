@@ -1,6 +1,7 @@
 package dev.convoy.index.search.aggregator;
 
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ByteWriter;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,13 @@ public final class BucketPlan implements Aggregator.Factory {
       }
     }
     return false;
+  }
+
+  /** Writes what precedes {@code bucketCount} keys and buckets, if no others were dropped. */
+  public static void writeHeader(int bucketCount, ByteWriter output) {
+    output.writeVarLong(0);
+    output.writeVarLong(0);
+    output.writeVarLong(bucketCount);
   }
 
   /** Returns how many documents one pass may give to children that grow with their documents. */

@@ -1,13 +1,11 @@
 package dev.convoy.index.search.aggregator;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.IntroSelector;
 import org.apache.lucene.util.LongHeap;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +21,8 @@ public record BucketSelection(
     int maxCount, List<Criterion> order, long[] emptyKeys, boolean reportsError) {
   /** All buckets with documents. */
   public static final BucketSelection ALL = withEmptyKeys(0);
+
+  private static final Criterion BY_KEY = new Criterion(true, null, false);
 
   /** The key, or else the metric, or else the document count. */
   public record Criterion(boolean isKey, @Nullable MetricPath metric, boolean isDescending) {}
@@ -42,110 +42,82 @@ public record BucketSelection(
     return false;
   }
 
-  /** Moves the first {@link #maxCount} of {@code buckets} to the front, in any order. */
+  /**
+   * Moves the first {@link #maxCount} of {@code buckets} to the front, in any order. Each criterion
+   * decides only among the buckets that tie at the limit of the previous ones.
+   */
   void partitionBuckets(int[] buckets, BucketTable table, KeySource keys, Siblings children) {
-    int count = buckets.length;
-    Criterion first = order.getFirst();
-    if (!first.isKey && first.metric == null && first.isDescending) {
-      count = retainLargest(buckets, table.counts);
-      if (order.size() == 1 && keys.hasOrderedKeys()) {
-        selectSmallestKeys(buckets, count, table);
+    long[] ranks = new long[buckets.length];
+    int from = 0;
+    int to = buckets.length;
+    for (int index = 0; from < maxCount && to > maxCount; index++) {
+      Criterion criterion = index < order.size() ? order.get(index) : BY_KEY;
+      if (criterion.isKey && !keys.hasOrderedKeys()) {
+        int sign = criterion.isDescending ? -1 : 1;
+        selectFirst(
+            buckets,
+            from,
+            to,
+            (left, right) -> sign * keys.compareKeys(table.getKey(left), table.getKey(right)));
         return;
       }
-    }
-    // A metric can take long to compute, so each is computed once.
-    double[][] metrics = new double[order.size()][];
-    for (int index = 0; index < metrics.length; index++) {
-      Criterion criterion = order.get(index);
-      MetricPath path = criterion.metric;
-      metrics[index] = new double[criterion.isKey ? 0 : count];
-      for (int i = 0; i < metrics[index].length; i++) {
-        double value =
-            path == null
-                ? table.counts[buckets[i]]
-                : children.getAggregator(path.childIndex()).getMetric(buckets[i], path);
-        // The average of no values is NaN, which sorts last in both directions.
-        metrics[index][i] = criterion.isDescending ? -value : value;
+      for (int i = from; i < to; i++) {
+        ranks[i] = computeRank(criterion, buckets[i], table, children);
       }
-    }
-    int[] candidates = Arrays.copyOf(buckets, count);
-    long[] candidateKeys = new long[count];
-    Arrays.setAll(candidateKeys, i -> table.getKey(candidates[i]));
-    int[] positions = IntStream.range(0, count).toArray();
-    selectFirst(
-        positions,
-        (left, right) -> {
-          for (int index = 0; index < metrics.length; index++) {
-            if (order.get(index).isKey) {
-              int keyOrder = keys.compareKeys(candidateKeys[left], candidateKeys[right]);
-              return order.get(index).isDescending ? -keyOrder : keyOrder;
-            }
-            int metricOrder = Double.compare(metrics[index][left], metrics[index][right]);
-            if (metricOrder != 0) {
-              return metricOrder;
-            }
-          }
-          return keys.compareKeys(candidateKeys[left], candidateKeys[right]);
-        });
-    for (int i = 0; i < count; i++) {
-      buckets[i] = candidates[positions[i]];
+      long limit = findRank(ranks, from, to, maxCount - from);
+      to = moveToFront(buckets, ranks, from, to, limit);
+      from = limit == Long.MIN_VALUE ? from : moveToFront(buckets, ranks, from, to, limit - 1);
     }
   }
 
-  /** Moves the buckets whose count can be among the largest to the front. Returns their number. */
-  private int retainLargest(int[] buckets, int[] counts) {
-    var heap = new LongHeap(maxCount);
-    int threshold = -1;
-    for (int bucket : buckets) {
-      if (counts[bucket] > threshold) {
-        heap.insertWithOverflow(counts[bucket]);
-        threshold = heap.size() < maxCount ? -1 : (int) heap.top();
+  /** A bucket with a lower rank comes first. */
+  private static long computeRank(
+      Criterion criterion, int bucket, BucketTable table, Siblings children) {
+    MetricPath path = criterion.metric;
+    if (path == null) {
+      long value = criterion.isKey ? table.getKey(bucket) : table.counts[bucket];
+      return criterion.isDescending ? ~value : value;
+    }
+    double metric = children.getAggregator(path.childIndex()).getMetric(bucket, path);
+    // The average of no values is NaN, which sorts last in both directions.
+    return NumericUtils.doubleToSortableLong(criterion.isDescending ? -metric : metric);
+  }
+
+  /** Returns the highest of the {@code count} lowest ranks of a range. */
+  private static long findRank(long[] ranks, int from, int to, int count) {
+    // The heap keeps its largest elements, so it gets the complements.
+    var heap = new LongHeap(count);
+    for (int i = from; i < from + count; i++) {
+      heap.push(~ranks[i]);
+    }
+    long limit = ~heap.top();
+    for (int i = from + count; i < to; i++) {
+      if (ranks[i] < limit) {
+        limit = ~heap.updateTop(~ranks[i]);
       }
     }
-    int count = 0;
-    for (int i = 0; i < buckets.length; i++) {
-      int bucket = buckets[i];
-      if (counts[bucket] >= threshold) {
-        buckets[i] = buckets[count];
-        buckets[count++] = bucket;
-      }
-    }
-    return count;
+    return limit;
   }
 
   /**
-   * Of the first {@code count} buckets, only those with the smallest count compete, by their keys.
+   * Moves the buckets of a range up to {@code maxRank} to its start, and returns where they end.
    */
-  private void selectSmallestKeys(int[] buckets, int count, BucketTable table) {
-    int threshold = Integer.MAX_VALUE;
-    for (int i = 0; i < count; i++) {
-      threshold = Math.min(threshold, table.counts[buckets[i]]);
-    }
-    int minCount = threshold;
-    int largerCount = moveToFront(buckets, 0, count, bucket -> table.counts[bucket] > minCount);
-    // The heap keeps its largest elements, so it gets the complements of the keys.
-    var heap = new LongHeap(maxCount - largerCount);
-    for (int i = largerCount; i < count; i++) {
-      heap.insertWithOverflow(~table.getKey(buckets[i]));
-    }
-    long maxKey = ~heap.top();
-    var _ = moveToFront(buckets, largerCount, count, bucket -> table.getKey(bucket) <= maxKey);
-  }
-
-  /** Moves the selected buckets of a range to its start, and returns where they end. */
-  private static int moveToFront(int[] buckets, int from, int to, IntPredicate isSelected) {
+  private static int moveToFront(int[] buckets, long[] ranks, int from, int to, long maxRank) {
     int end = from;
     for (int i = from; i < to; i++) {
-      int bucket = buckets[i];
-      if (isSelected.test(bucket)) {
+      long rank = ranks[i];
+      if (rank <= maxRank) {
+        int bucket = buckets[i];
         buckets[i] = buckets[end];
-        buckets[end++] = bucket;
+        ranks[i] = ranks[end];
+        buckets[end] = bucket;
+        ranks[end++] = rank;
       }
     }
     return end;
   }
 
-  private void selectFirst(int[] elements, IntBinaryOperator comparator) {
+  private void selectFirst(int[] elements, int from, int to, IntBinaryOperator comparator) {
     new IntroSelector() {
       private int pivot;
 
@@ -165,6 +137,6 @@ public record BucketSelection(
         elements[left] = elements[right];
         elements[right] = element;
       }
-    }.select(0, elements.length, maxCount - 1);
+    }.select(from, to, maxCount - 1);
   }
 }

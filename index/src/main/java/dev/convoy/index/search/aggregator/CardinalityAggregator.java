@@ -200,10 +200,14 @@ public final class CardinalityAggregator implements Aggregator {
   }
 
   @Override
-  public boolean tryCollectSegment(LeafReaderContext leaf) {
+  public boolean tryCollectMatches(DocumentSet matches) {
+    LeafReaderContext leaf = matches.getLeaf();
     long[] termHashes = plan.termHashes[leaf.ord];
     // A tail's terms may include those of later documents.
-    if (termHashes == null || plan.source.hasMissingValue() || ColumnValues.isTail(leaf.reader())) {
+    if (termHashes == null
+        || !matches.isWholeSegment()
+        || plan.source.hasMissingValue()
+        || ColumnValues.isTail(leaf.reader())) {
       return false;
     }
     samples.getState(0).expectDuplicates();

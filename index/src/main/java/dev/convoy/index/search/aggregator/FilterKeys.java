@@ -1,5 +1,6 @@
 package dev.convoy.index.search.aggregator;
 
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.match.DocumentSet;
@@ -9,7 +10,9 @@ import dev.convoy.index.search.query.QuerySize;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -52,29 +55,32 @@ public final class FilterKeys implements KeySource {
   @Override
   public Reader openSegment(LeafReaderContext leaf, SearchBudget budget) {
     @Nullable DocumentSet[] sets = matches[leaf.ord];
+    int[] members = new int[ColumnValues.BATCH_SIZE];
+    int[] ends = new int[ColumnValues.BATCH_SIZE + 1];
+    var unsorted = new BatchKeys();
     return (batch, keys) -> {
-      int[] docs = batch.getDocs();
-      keys.clear();
-      for (int row = 0; row < batch.getCount(); row++) {
-        for (int index = 0; index < sets.length; index++) {
-          DocumentSet set = sets[index];
-          if (set != null && set.contains(docs[row])) {
-            keys.addKey(row, index, budget);
-          }
-        }
+      BatchKeys listed = sets.length == 1 ? keys : unsorted;
+      listed.clear();
+      for (int index = 0; index < sets.length; index++) {
+        DocumentSet set = sets[index];
+        listed.addRows(
+            members,
+            set == null ? 0 : set.selectMembers(batch.getDocs(), batch.getCount(), members),
+            index,
+            budget);
+      }
+      if (sets.length > 1) {
+        keys.sortByRow(unsorted, ends, budget);
       }
     };
   }
 
-  @Override
-  public boolean tryCountSegment(LeafReaderContext leaf, CountVisitor visitor) {
-    for (int index = 0; index < queryCount; index++) {
-      DocumentSet set = matches[leaf.ord][index];
-      if (set != null && set.getCount() > 0) {
-        visitor.visitCount(index, set.getCount());
-      }
-    }
-    return true;
+  /** Returns the matches of one query. */
+  public List<DocumentSet> listMatches(int queryIndex) {
+    return Arrays.stream(matches)
+        .flatMap(sets -> Stream.ofNullable(sets[queryIndex]))
+        .filter(set -> set.getCount() > 0)
+        .toList();
   }
 
   @Override

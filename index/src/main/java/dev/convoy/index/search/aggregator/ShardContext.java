@@ -158,28 +158,6 @@ public final class ShardContext {
     var result = new ByteReader(aggregateMatches(List.of(factory)));
     result.readVarLong();
     budget.reserveBytes(result.remaining());
-    return _ ->
-        new Aggregator() {
-          @Override
-          public void growTo(int bucketCount) {}
-
-          @Override
-          public SegmentCollector openSegment(DocumentSet segment) {
-            return _ -> {};
-          }
-
-          @Override
-          public boolean tryCollectSegment(LeafReaderContext leaf) {
-            return true;
-          }
-
-          @Override
-          public void mergeSlice(Aggregator slice, int[] buckets) {}
-
-          @Override
-          public void writeTo(int bucket, ByteWriter output) {
-            output.writeBytes(result.array(), result.position(), result.remaining());
-          }
-        };
+    return new FinishedAggregator(result);
   }
 }

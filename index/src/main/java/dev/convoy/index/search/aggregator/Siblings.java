@@ -67,11 +67,7 @@ final class Siblings {
   BitSet collectFromMetadata(DocumentSet matches, boolean isRoot) {
     var remaining = new BitSet();
     for (int position = 0; position < distinct.size(); position++) {
-      remaining.set(
-          position,
-          !(isRoot
-              && matches.isWholeSegment()
-              && distinct.get(position).tryCollectSegment(matches.getLeaf())));
+      remaining.set(position, !(isRoot && distinct.get(position).tryCollectMatches(matches)));
     }
     return remaining;
   }

@@ -136,10 +136,12 @@ public final class StatisticsAggregator implements Aggregator {
   }
 
   @Override
-  public boolean tryCollectSegment(LeafReaderContext leaf) {
+  public boolean tryCollectMatches(DocumentSet matches) {
+    LeafReaderContext leaf = matches.getLeaf();
     Column column = plan.source.findColumn(leaf);
     // The bounds of a tail may include later documents.
     if (plan.needsSum
+        || !matches.isWholeSegment()
         || plan.source.hasMissingValue()
         || column == null
         || ColumnValues.isTail(leaf.reader())) {

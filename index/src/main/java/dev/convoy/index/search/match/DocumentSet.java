@@ -1,5 +1,6 @@
 package dev.convoy.index.search.match;
 
+import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.Scores;
@@ -121,6 +122,38 @@ public final class DocumentSet implements Scores {
       batch.setDistinctDocuments(buffer, length);
       target.accept(batch);
     }
+  }
+
+  /**
+   * Writes the indexes of the members among {@code count} documents that never descend. Returns
+   * their number.
+   */
+  public int selectMembers(int[] candidates, int candidateCount, int[] indexes) {
+    int from = findLowerBound(candidates, 0, candidateCount, startDoc);
+    int to = findLowerBound(candidates, from, candidateCount, endDoc);
+    int memberCount = 0;
+    if (docs != null && from < to) {
+      int end = findIndex(docs, candidates[to - 1] + 1);
+      for (int next = findIndex(docs, candidates[from]), i = from; next < end; next++) {
+        for (i = findLowerBound(candidates, i, to, docs[next]);
+            i < to && candidates[i] == docs[next];
+            i++) {
+          indexes[memberCount++] = i;
+        }
+      }
+      return memberCount;
+    }
+    int base = Words.getBase(startDoc);
+    for (int i = from; i < to; i++) {
+      indexes[memberCount] = i;
+      memberCount +=
+          words == null ? 1 : (int) (words[(candidates[i] - base) >>> 6] >>> candidates[i]) & 1;
+    }
+    return memberCount;
+  }
+
+  private static int findLowerBound(int[] ascending, int from, int to, int doc) {
+    return new LongArray.OfInts(ascending).findLowerBound(from, to, doc);
   }
 
   /** Returns this set as a clause on its own range. */
