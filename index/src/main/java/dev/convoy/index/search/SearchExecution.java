@@ -42,7 +42,7 @@ public final class SearchExecution {
   private static final long SERIAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
   /** Each slice has its own queue, which is only worth merging if it is small. */
-  private static final int MAX_SLICED_WINDOW_SIZE = 1_000;
+  static final int MAX_SLICED_WINDOW_SIZE = 1_000;
 
   private final SearchRequest request;
   private final SearchBudget budget;
@@ -267,13 +267,7 @@ public final class SearchExecution {
         task.hasHits = sliceQueue.getAddedCount() > countBefore;
       }
     }
-    Supplier<Slice> slices =
-        () -> {
-          budget.reserveBytes((long) HitQueue.HIT_BYTES * request.hits().getWindowSize());
-          var slice = new Slice(new HitQueue(request.hits()));
-          slice.sliceQueue.addAll(hitsSoFar);
-          return slice;
-        };
+    Supplier<Slice> slices = () -> new Slice(HitQueue.copyHits(request.hits(), hitsSoFar, budget));
     try {
       for (Slice slice :
           Slices.runParts(

@@ -1,18 +1,24 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.ColumnAccount;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.search.aggregation.Aggregations;
 import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
+import dev.convoy.index.search.common.IdleCores;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.index.search.common.Slices;
 import dev.convoy.index.search.hit.HitBounds;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
+import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.index.search.match.MatchPlan;
+import dev.convoy.index.search.match.ScanProgress;
 import dev.convoy.index.search.match.ScoreBounds;
 import dev.convoy.index.search.match.SegmentMatches;
 import dev.convoy.index.search.match.SegmentRange;
@@ -21,9 +27,14 @@ import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Matches, counts, collects and aggregates the documents of one shard, segment by segment. */
@@ -43,6 +54,7 @@ final class ShardSearch {
   private final ShardLayout layout;
   private final HitQueue queue;
   private final SearchBudget budget;
+  private final Goal shardGoal;
   private final boolean collectsHits;
   private final boolean aggregates;
 
@@ -57,6 +69,9 @@ final class ShardSearch {
   // For the current segment. With a ranking, the plan has no scores.
   private MatchPlan matchPlan;
   private @Nullable SegmentRanking ranking;
+
+  /** A part of a range is not divided again. */
+  private boolean searchesPart;
 
   /** The matches that are aggregated. */
   private final List<DocumentSet> matchSets = new ArrayList<>();
@@ -78,6 +93,11 @@ final class ShardSearch {
     BOTH
   }
 
+  @FunctionalInterface
+  private interface PartSearch {
+    void searchPart(ShardSearch search, int part) throws IOException;
+  }
+
   ShardSearch(
       SearchPlan plan,
       ShardSnapshot snapshot,
@@ -87,6 +107,7 @@ final class ShardSearch {
       SearchBudget budget) {
     this.collectsHits = goal != Goal.MATCHES && plan.request().hits().size() > 0;
     this.aggregates = goal != Goal.HITS && !plan.request().aggregations().isEmpty();
+    this.shardGoal = goal;
     this.request = plan.request();
     this.plan = plan;
     this.matchPlan = plan.matches();
@@ -103,18 +124,167 @@ final class ShardSearch {
   ShardResult searchSegments(long limit) throws IOException {
     countLimit = limit;
 
-    List<SegmentTimestamps> newestFirst = layout.newestFirst();
-    for (SegmentTimestamps timestamps :
-        request.hits().favorsOldDocuments() ? newestFirst.reversed() : newestFirst) {
-      LeafReaderContext leaf = timestamps.leaf;
-      if (!query.isBounded() || timestamps.mayIntersect(query.min(), query.max())) {
-        boolean needsHits = mayContainHits(leaf, timestamps);
-        if (needsHits || needsAllMatches()) {
-          searchSegment(leaf, timestamps, needsHits);
+    List<SegmentTimestamps> segments =
+        request.hits().favorsOldDocuments()
+            ? layout.newestFirst().reversed()
+            : layout.newestFirst();
+    long startNanos = segments.size() > 2 ? System.nanoTime() : 0;
+    long searchedCount = 0;
+    for (int index = 0; index < segments.size(); index++) {
+      if (searchIfNeeded(segments.get(index)) && index + 2 < segments.size()) {
+        searchedCount += segments.get(index).leaf.reader().maxDoc();
+        if (trySliceSegments(
+            segments.subList(index + 1, segments.size()),
+            System.nanoTime() - startNanos,
+            searchedCount)) {
+          break;
         }
       }
     }
     return new ShardResult(matchCount, aggregateMatches());
+  }
+
+  /** Returns whether the segment was searched. */
+  private boolean searchIfNeeded(SegmentTimestamps timestamps) throws IOException {
+    boolean isInRange = isInTimeRange(timestamps);
+    boolean needsHits = isInRange && mayContainHits(timestamps.leaf, timestamps);
+    if (!needsHits && !(isInRange && needsAllMatches())) {
+      return false;
+    }
+    searchSegment(timestamps.leaf, timestamps, needsHits);
+    return true;
+  }
+
+  private boolean isInTimeRange(SegmentTimestamps timestamps) {
+    return !query.isBounded() || timestamps.mayIntersect(query.min(), query.max());
+  }
+
+  /**
+   * Searches {@code remaining} on idle cores too, if the time of the first {@code searchedCount}
+   * documents predicts a long search.
+   */
+  private boolean trySliceSegments(
+      List<SegmentTimestamps> remaining, long elapsedNanos, long searchedCount) throws IOException {
+    IdleCores cores = budget.getIdleCores();
+    // A tail is the first or the last, and only this thread is charged for its columns.
+    if (elapsedNanos < cores.getMinTaskNanos() || !maySlice() || isTail(remaining.getFirst())) {
+      return false;
+    }
+    List<SegmentTimestamps> needed = new ArrayList<>();
+    long documentCount = 0;
+    for (SegmentTimestamps timestamps : remaining) {
+      if (!isTail(timestamps)
+          && isInTimeRange(timestamps)
+          && (needsAllMatches() || mayContainHits(timestamps.leaf, timestamps))) {
+        needed.add(timestamps);
+        documentCount += timestamps.leaf.reader().maxDoc();
+      }
+    }
+    int taskCount =
+        Slices.countTasks(
+            (long) ((double) elapsedNanos / (double) searchedCount * (double) documentCount),
+            cores);
+    if (taskCount == 1 || needed.size() < 2) {
+      return false;
+    }
+    matchSets.addAll(
+        searchParts(
+            needed.size(),
+            taskCount,
+            (search, part) -> {
+              var _ = search.searchIfNeeded(needed.get(part));
+            }));
+    for (SegmentTimestamps timestamps : remaining) {
+      var _ = isTail(timestamps) && searchIfNeeded(timestamps);
+    }
+    return true;
+  }
+
+  /**
+   * Searches the rest of a range, between {@code boundaries}, on idle cores too. Returns the
+   * aggregated matches.
+   */
+  private List<DocumentSet> sliceRange(SegmentTimestamps timestamps, int[] boundaries, Goal goal)
+      throws IOException {
+    return searchParts(
+        boundaries.length - 1,
+        boundaries.length - 1,
+        (search, part) -> {
+          search.matchPlan = matchPlan;
+          search.ranking = ranking == null ? null : ranking.copy();
+          search.searchesPart = true;
+          boolean needsHits =
+              goal != Goal.MATCHES
+                  && !(timestamps.isSorted()
+                      && plan.canSkipHits()
+                      && timestamps.countAtOrAbove(plan.hits().getMinTimestamp(search.queue))
+                          <= boundaries[part]);
+          if (needsHits || (goal != Goal.HITS && search.needsAllMatches())) {
+            var _ =
+                search.searchRange(
+                    search.createRange(
+                        timestamps, boundaries[part], boundaries[part + 1], needsHits),
+                    timestamps,
+                    needsHits ? goal : Goal.MATCHES);
+          }
+        });
+  }
+
+  private static boolean isTail(SegmentTimestamps timestamps) {
+    return ColumnValues.isTail(timestamps.leaf.reader());
+  }
+
+  private boolean maySlice() {
+    return !searchesPart
+        && request.hits().getWindowSize() <= SearchExecution.MAX_SLICED_WINDOW_SIZE
+        && !budget.isHeapScarce();
+  }
+
+  /**
+   * Gives each part to a new search, and adds its hits and its count. Returns the aggregated
+   * matches, by part.
+   */
+  private List<DocumentSet> searchParts(int partCount, int maxSliceCount, PartSearch partSearch)
+      throws IOException {
+    TopHits hitsSoFar = queue.toTopHits();
+    SnapshotSearcher shared = getSearcher();
+    var totalCount = new AtomicLong(matchCount);
+    var searches = new ShardSearch[partCount];
+    class Slice implements Slices.Slice {
+      final HitQueue sliceQueue;
+
+      Slice(HitQueue sliceQueue) {
+        this.sliceQueue = sliceQueue;
+      }
+
+      @Override
+      public void runPart(int part) {
+        var search = new ShardSearch(plan, snapshot, layout, shardGoal, sliceQueue, budget);
+        searches[part] = search;
+        search.searcher = shared;
+        search.scoreBounds = scoreBounds;
+        search.hasScoreBounds = hasScoreBounds;
+        search.countLimit = countLimit - totalCount.get();
+        totalCount.addAndGet(
+            ColumnAccount.runSearch(
+                budget::reserveBytes,
+                () ->
+                    ShardReadException.attributeFailure(
+                        snapshot.getShardId(),
+                        () -> {
+                          partSearch.searchPart(search, part);
+                          return search.matchCount;
+                        })));
+      }
+    }
+    Supplier<Slice> slices = () -> new Slice(HitQueue.copyHits(request.hits(), hitsSoFar, budget));
+    for (Slice slice :
+        Slices.runParts(
+            partCount, maxSliceCount, new Slice(queue), slices, budget.getIdleCores())) {
+      queue.addAll(slice.sliceQueue.toTopHits());
+    }
+    matchCount = totalCount.get();
+    return Arrays.stream(searches).flatMap(search -> search.matchSets.stream()).toList();
   }
 
   /** Returns the serialized aggregations, or null if the shard adds nothing to them. */
@@ -194,7 +364,7 @@ final class ShardSearch {
         && !(timestamps.isSorted()
             && plan.canSkipHits()
             && (!plan.hits().hasPreviousPage() || !needsAllMatches()))
-        && !ColumnValues.isTail(leaf.reader())) {
+        && !isTail(timestamps)) {
       needsHits = !tryCollectBestHits(new SegmentRange(leaf, startDoc, endDoc, budget), timestamps);
       if (!needsHits && !needsAllMatches()) {
         return;
@@ -305,6 +475,10 @@ final class ShardSearch {
     if (goal == Goal.HITS && !needsHits) {
       return 0;
     }
+    ScanProgress progress =
+        range.getSize() >= ScanProgress.MIN_RANGE_SIZE && !isTail(timestamps) && maySlice()
+            ? new ScanProgress(range)
+            : null;
     SegmentMatches matches =
         scorer != null && goal == Goal.HITS && !matchPlan.hasPhrase()
             ? matchPlan.openCompetitive(getSearcher(), range, checksTime(timestamps), scorer)
@@ -319,6 +493,9 @@ final class ShardSearch {
             : null;
     DocumentSet.Builder matchSet =
         goal == Goal.HITS || !aggregates ? null : matchPlan.createSetBuilder(range, matches);
+    if (progress != null && (matchSet == null || !matchSet.hasVaryingScores())) {
+      matches.reportTo(progress);
+    }
     long countBefore = matchCount;
     int collectedCount = 0;
     for (int batchSize = FIRST_BATCH_SIZE;
@@ -349,6 +526,15 @@ final class ShardSearch {
     }
     if (matchSet != null) {
       matches.copyRemaining(matchSet, range);
+    }
+    int[] boundaries = progress == null ? IntsRef.EMPTY_INTS : progress.listBoundaries();
+    if (boundaries.length > 0) {
+      for (DocumentSet part :
+          sliceRange(timestamps, boundaries, hits == null ? Goal.MATCHES : goal)) {
+        Objects.requireNonNull(matchSet).addSet(part);
+      }
+    }
+    if (matchSet != null) {
       DocumentSet set = matchSet.build();
       matchCount = countBefore + set.getCount();
       if (set.getCount() > 0) {

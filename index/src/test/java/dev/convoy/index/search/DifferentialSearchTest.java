@@ -69,6 +69,11 @@ final class DifferentialSearchTest {
         }
 
         @Override
+        public long getMinTaskNanos() {
+          return 0;
+        }
+
+        @Override
         public boolean isOversubscribed() {
           return Thread.currentThread().threadId() % 3 == 0;
         }

@@ -2,6 +2,7 @@ package dev.convoy.index.search.aggregator;
 
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.Slices;
 import dev.convoy.index.search.hit.HitDecorator;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
@@ -88,8 +89,17 @@ public final class TopHitsAggregator implements Aggregator {
   }
 
   @Override
+  public void finishBuckets(int[] buckets, Route route) {
+    HitQueue[] kept = Arrays.stream(buckets).mapToObj(queues::getState).toArray(HitQueue[]::new);
+    Slices.runLoop(
+        kept.length,
+        budget.getIdleCores(),
+        index -> kept[index].retainDocuments(kept[index].fetchDocuments(_ -> source, budget)));
+  }
+
+  @Override
   public void writeTo(int bucket, ByteWriter output) {
     output.writeVarLong(matchCounts[bucket]);
-    queues.getState(bucket).fetchDocuments(_ -> source, budget).writeTo(output);
+    queues.getState(bucket).toTopHits().writeTo(output);
   }
 }

@@ -5,6 +5,11 @@ public interface IdleCores {
   IdleCores NONE =
       new IdleCores() {
         @Override
+        public boolean hasIdleCore() {
+          return false;
+        }
+
+        @Override
         public boolean tryStartTask(Runnable task) {
           return false;
         }
@@ -14,6 +19,16 @@ public interface IdleCores {
           return false;
         }
       };
+
+  /** Returns whether {@link #tryStartTask} is likely to succeed. */
+  default boolean hasIdleCore() {
+    return true;
+  }
+
+  /** Returns the duration below which a task is not worth another thread. */
+  default long getMinTaskNanos() {
+    return 150_000;
+  }
 
   /** Starts {@code task} on another thread if a core is idle. Never queues it. */
   boolean tryStartTask(Runnable task);

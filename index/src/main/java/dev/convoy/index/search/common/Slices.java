@@ -1,10 +1,13 @@
 package dev.convoy.index.search.common;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  * subset of the parts that one thread takes, in ascending order.
  */
 public final class Slices<S extends Slices.Slice> {
+  /** A shorter loop reads no clock. */
+  private static final int MIN_LOOP_COUNT = 16;
+
+  private static final int MAX_TASK_COUNT = 64;
+
   private final int partCount;
   private final Supplier<S> sliceFactory;
   private final IdleCores cores;
@@ -63,6 +71,46 @@ public final class Slices<S extends Slices.Slice> {
       slices.awaitOtherSlices();
     }
     return slices.listFinishedSlices();
+  }
+
+  /**
+   * Calls {@code body} for each index below {@code count}. If the first calls predict a long time,
+   * the others run on idle cores too, in any order.
+   */
+  public static void runLoop(int count, IdleCores cores, IntConsumer body) {
+    long startNanos = count < MIN_LOOP_COUNT ? 0 : System.nanoTime();
+    for (int index = 0; index < count; index++) {
+      int remainingCount = count - index;
+      if (index % MIN_LOOP_COUNT == MIN_LOOP_COUNT / 4
+          && remainingCount > MIN_LOOP_COUNT / 2
+          && count >= MIN_LOOP_COUNT) {
+        int taskCount =
+            countTasks((System.nanoTime() - startNanos) / index * remainingCount, cores);
+        if (taskCount > 1) {
+          int first = index;
+          int partCount = (int) Math.min(remainingCount, 4L * taskCount);
+          Slice slice =
+              part ->
+                  IntStream.range(
+                          (int) (first + (long) remainingCount * part / partCount),
+                          (int) (first + remainingCount * (part + 1L) / partCount))
+                      .forEach(body);
+          try {
+            var _ = runParts(partCount, taskCount, slice, () -> slice, cores);
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+          return;
+        }
+      }
+      body.accept(index);
+    }
+  }
+
+  /** Returns among how many threads work of {@code nanos} is worth dividing now. */
+  public static int countTasks(long nanos, IdleCores cores) {
+    int count = Math.clamp(nanos / Math.max(1, cores.getMinTaskNanos()), 1, MAX_TASK_COUNT);
+    return count > 2 && cores.hasIdleCore() ? count : 1;
   }
 
   private int takePart() {

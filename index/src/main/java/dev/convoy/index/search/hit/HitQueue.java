@@ -4,9 +4,9 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.index.search.common.Slices;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.query.SnapshotSearcher;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -35,6 +35,14 @@ public final class HitQueue {
   public HitQueue(HitRequest request) {
     this.request = request;
     this.hits = new TreeSet<>(request);
+  }
+
+  /** Returns the queue of a slice, which starts with {@code hits}. */
+  public static HitQueue copyHits(HitRequest request, TopHits hits, SearchBudget budget) {
+    budget.reserveBytes((long) HIT_BYTES * request.getWindowSize());
+    var queue = new HitQueue(request);
+    queue.addAll(hits);
+    return queue;
   }
 
   /** Returns the hit that a new one must precede, or null while the queue is not full. */
@@ -97,23 +105,28 @@ public final class HitQueue {
     if (hits.size() > 1 && hits.first().document() == null) {
       prefetchDocuments(sources.apply(hits.first()).snapshot());
     }
+    Hit[] fetched = hits.toArray(new Hit[0]);
     Map<Source, Map<Long, List<String>>> names = HashMap.newHashMap(0);
-    List<Hit> fetched = new ArrayList<>(hits.size());
-    for (Hit hit : hits) {
-      if (hit.document() != null) {
-        fetched.add(hit);
-        continue;
+    for (Hit hit : fetched) {
+      if (hit.document() == null && !sources.apply(hit).decorator.namedQueries().isEmpty()) {
+        names.computeIfAbsent(sources.apply(hit), source -> findNames(source, hit, budget));
       }
-      Source source = sources.apply(hit);
-      List<String> matchedQueries =
-          source.decorator().namedQueries().isEmpty()
-              ? List.of()
-              : names
-                  .computeIfAbsent(source, _ -> findNames(source, hit, budget))
-                  .getOrDefault(hit.seqNo(), List.of());
-      fetched.add(fetchDocument(hit, source, matchedQueries, budget));
     }
-    return new TopHits(fetched, maxScore);
+    Slices.runLoop(
+        fetched.length,
+        budget.getIdleCores(),
+        index -> {
+          Hit hit = fetched[index];
+          if (hit.document() == null) {
+            Source source = sources.apply(hit);
+            List<String> matchedQueries =
+                names.isEmpty()
+                    ? List.of()
+                    : names.getOrDefault(source, Map.of()).getOrDefault(hit.seqNo(), List.of());
+            fetched[index] = fetchDocument(hit, source, matchedQueries, budget);
+          }
+        });
+    return new TopHits(Arrays.asList(fetched), maxScore);
   }
 
   /** Keeps the result of {@link #fetchDocuments}, so that these hits need no snapshot any more. */
@@ -160,11 +173,15 @@ public final class HitQueue {
             decorator.highlighter().highlightSource(stored.source(), budget),
             decorator.fields().fetchFields(stored.source()),
             matchedQueries);
-    long byteCount = estimateDocumentBytes(fetched);
+    budget.reserveBytes(reuseBytes(estimateDocumentBytes(fetched)));
+    return fetched;
+  }
+
+  /** Returns the part of {@code byteCount} that evicted hits do not cover. */
+  private synchronized long reuseBytes(long byteCount) {
     long reusedBytes = Math.min(evictedBytes, byteCount);
     evictedBytes -= reusedBytes;
-    budget.reserveBytes(byteCount - reusedBytes);
-    return fetched;
+    return byteCount - reusedBytes;
   }
 
   /** The source and the highlight are copied once more, into a response. */

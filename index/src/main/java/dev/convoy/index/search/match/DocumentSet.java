@@ -293,6 +293,19 @@ public final class DocumentSet implements Scores {
       count += batchCount;
     }
 
+    /** Adds a set without scores of its own, whose documents follow all earlier ones. */
+    public void addSet(DocumentSet set) throws IOException {
+      if (set.words != null) {
+        addWords(Words.getBase(set.startDoc), set.words, 0, set.words.length);
+      } else {
+        set.visitBatches(
+            0,
+            Integer.MAX_VALUE,
+            new DocumentBatch(),
+            batch -> addDocuments(batch.getDocs(), batch.getCount()));
+      }
+    }
+
     /** Announces documents in any order. Setting their bits is faster than sorting many. */
     void expectUnordered(long expectedCount) {
       if (expectedCount > range.getSize() / MAX_SORTED_DENSITY) {
@@ -321,7 +334,7 @@ public final class DocumentSet implements Scores {
       return build();
     }
 
-    boolean hasVaryingScores() {
+    public boolean hasVaryingScores() {
       return varyingScores != null;
     }
 

@@ -3,6 +3,7 @@ package dev.convoy.index.search.match;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.util.ArrayUtil;
@@ -24,7 +25,8 @@ final class PhraseFrequencies {
   private int repeatCount;
 
   static PhraseFrequencies of(SnapshotSearcher searcher, PhraseQuery query) throws IOException {
-    return searcher.computeOnce(query, PhraseFrequencies.class, PhraseFrequencies::new);
+    return searcher.computeOnce(
+        List.of(query, Thread.currentThread()), PhraseFrequencies.class, PhraseFrequencies::new);
   }
 
   void startWindow(LeafReaderContext newLeaf, int newFrom, int newTo) {

@@ -17,6 +17,10 @@ public final class SegmentMatches {
   private final @Nullable LiveFilter liveDocs;
   private final Scores scores;
   private int candidateCount;
+  private @Nullable ScanProgress progress;
+
+  /** The document after the last candidate, or 0. */
+  private int nextDoc;
 
   SegmentMatches(
       DocumentSource source,
@@ -33,6 +37,17 @@ public final class SegmentMatches {
     this.scores = scores;
   }
 
+  /**
+   * Lets {@code newProgress} end the matches early. No method then covers the rest of the range.
+   */
+  public void reportTo(ScanProgress newProgress) {
+    if (source instanceof WindowSource windows) {
+      windows.reportTo(newProgress);
+    } else {
+      progress = newProgress;
+    }
+  }
+
   public Scores getScores() {
     return scores;
   }
@@ -44,11 +59,15 @@ public final class SegmentMatches {
 
   /** Writes the matches among the next candidates. Returns their number, or -1 at the end. */
   public int readBatch(int[] docs, int maxCandidateCount) throws IOException {
-    int count = source.readBatch(docs, maxCandidateCount);
+    int count =
+        progress != null && nextDoc > 0 && progress.tryEnd(nextDoc)
+            ? 0
+            : source.readBatch(docs, maxCandidateCount);
     if (count == 0) {
       return -1;
     }
     candidateCount += count;
+    nextDoc = docs[count - 1] + 1;
     count = DocumentFilter.applyAll(filters, docs, count);
     return liveDocs == null ? count : liveDocs.retainMatches(docs, count);
   }
@@ -70,7 +89,9 @@ public final class SegmentMatches {
 
   /** Adds the unread matches to {@code target}, whose range must be that of these matches. */
   public void copyRemaining(DocumentSet.Builder target, SegmentRange range) throws IOException {
-    if (filters.isEmpty() && !target.hasVaryingScores()) {
+    if (filters.isEmpty()
+        && (progress == null || !progress.hasEnded())
+        && !target.hasVaryingScores()) {
       if (source instanceof WindowSource windows) {
         windows.copyTo(target);
         return;

@@ -42,6 +42,12 @@ public final class SegmentRanking implements Scores {
     @Nullable MinScore findMinScore();
   }
 
+  private SegmentRanking(SegmentRanking other) {
+    bounds = other.bounds;
+    reader = other.reader;
+    terms.addAll(other.terms);
+  }
+
   public SegmentRanking(ScoreBounds bounds, LeafReader reader) {
     this.bounds = bounds;
     this.reader = reader;
@@ -59,6 +65,11 @@ public final class SegmentRanking implements Scores {
     }
   }
 
+  /** Returns an instance for another thread. */
+  public SegmentRanking copy() {
+    return new SegmentRanking(this);
+  }
+
   /**
    * Starts a range, whose documents must then be passed in ascending order. Returns false if none
    * of them can reach {@code newThreshold}.
@@ -68,6 +79,7 @@ public final class SegmentRanking implements Scores {
     threshold = newThreshold;
     filter = null;
     scorer = null;
+    norms = null;
     double maxScore =
         terms.isEmpty()
             ? getConstant()

@@ -3,6 +3,7 @@ package dev.convoy.index.search.match;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@link DocumentBits} over a range. Windows start small, because many searches stop early.
@@ -13,6 +14,7 @@ final class WindowSource implements DocumentSource {
   private static final int FIRST_WINDOW_SIZE = 1_024;
 
   private DocumentBits bits;
+  private @Nullable ScanProgress progress;
   private final SegmentRange range;
   private final long[] words = Words.createWindow();
   private int windowSize = FIRST_WINDOW_SIZE;
@@ -34,6 +36,11 @@ final class WindowSource implements DocumentSource {
     this.bits = bits;
     this.range = range;
     this.windowEnd = range.startDoc();
+  }
+
+  /** {@code newProgress} may end the reading at the start of a window. */
+  void reportTo(ScanProgress newProgress) {
+    progress = newProgress;
   }
 
   /** Must precede the first read. */
@@ -58,7 +65,7 @@ final class WindowSource implements DocumentSource {
 
   /** Counts the unread documents, and may stop once the count exceeds {@code limit}. */
   int countDocuments(long limit) throws IOException {
-    if (laterCount != UNKNOWN_COUNT) {
+    if (laterCount != UNKNOWN_COUNT && (progress == null || !progress.hasEnded())) {
       return laterCount + Words.countBits(words, nextWord, wordCount);
     }
     int count = 0;
@@ -84,7 +91,8 @@ final class WindowSource implements DocumentSource {
 
   private boolean loadWindow() throws IOException {
     int from = windowEnd;
-    if (from == range.endDoc()) {
+    if (from == range.endDoc()
+        || (progress != null && from > range.startDoc() && progress.tryEnd(from))) {
       return false;
     }
     if (windowSize == DocumentBits.MAX_WINDOW_SIZE) {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A searcher whose scoring statistics count live documents only. Lucene's own include deleted
- * documents until a merge drops them, which would make scores differ between copies.
+ * documents until a merge drops them, which would make scores differ between copies. Thread-safe.
  */
 public final class SnapshotSearcher extends IndexSearcher {
   /** The lengths of segments by field, deleted documents included. */
@@ -49,8 +49,8 @@ public final class SnapshotSearcher extends IndexSearcher {
   private final SearchBudget budget;
   private final IdentityHashMap<Query, Weight> scoringWeights = new IdentityHashMap<>(1);
   private final IdentityHashMap<Query, Weight> filterWeights = new IdentityHashMap<>(1);
-  private final Map<Term, TermStatistics> termStatistics = new HashMap<>();
-  private final Map<String, CollectionStatistics> fieldStatistics = new HashMap<>();
+  private final Map<Term, TermStatistics> termStatistics = new ConcurrentHashMap<>();
+  private final Map<String, CollectionStatistics> fieldStatistics = new ConcurrentHashMap<>();
 
   private final Map<Object, Object> derivedValues = HashMap.newHashMap(0);
 
@@ -69,7 +69,8 @@ public final class SnapshotSearcher extends IndexSearcher {
   }
 
   /** Returns what {@code factory} returned for an equal {@code key} in this search of the shard. */
-  public <T> T computeOnce(Object key, Class<T> type, IOSupplier<T> factory) throws IOException {
+  public synchronized <T> T computeOnce(Object key, Class<T> type, IOSupplier<T> factory)
+      throws IOException {
     T value = type.cast(derivedValues.get(key));
     if (value == null) {
       value = factory.get();
@@ -129,7 +130,7 @@ public final class SnapshotSearcher extends IndexSearcher {
     return getSimilarity().scorer(boost, collectionStatistics(terms[0].field()), statistics);
   }
 
-  private Weight getWeight(Query query, boolean needsScores) throws IOException {
+  private synchronized Weight getWeight(Query query, boolean needsScores) throws IOException {
     IdentityHashMap<Query, Weight> weights = needsScores ? scoringWeights : filterWeights;
     Weight weight = weights.get(query);
     if (weight == null) {

@@ -68,6 +68,11 @@ final class SliceThreads implements IdleCores {
   }
 
   @Override
+  public boolean hasIdleCore() {
+    return runningCount.get() < countIdleCores();
+  }
+
+  @Override
   public boolean isOversubscribed() {
     return runningCount.get() > countIdleCores();
   }
