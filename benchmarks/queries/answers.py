@@ -6,8 +6,10 @@ import math
 
 from client import Json
 
-# Both systems estimate the aggregations with these names. Other floats must agree to 1e-6, and scores to 1e-4.
+# Both systems estimate the aggregations with these names. Other floats must agree to 1e-6.
 ESTIMATE_TOLERANCES = {"distinct": 0.06, "quantiles": 0.1}
+# Convoy's average field length, unlike OpenSearch's, rounds lengths above 40 tokens.
+SCORE_TOLERANCE = 2e-3
 # These keys depend on generated identifiers or on the number of slices.
 IGNORED_KEYS = ("_id", "_index", "doc_count_error_upper_bound")
 
@@ -40,9 +42,10 @@ def list_sources(response: Json, hit_count: int) -> list[Json]:
 def compare_responses(actual: Json, expected: Json) -> str | None:
     """Hits with equal keys may have any order, and those that tie with the last hit may be different documents."""
     keys = list_sort_keys(expected)
-    untied_count = sum(find_difference(key, keys[-1], "", 1e-4) is not None for key in keys)
+    tolerance = 1e-4 if any("sort" in hit for hit in expected["hits"]["hits"]) else SCORE_TOLERANCE
+    untied_count = sum(find_difference(key, keys[-1], "", tolerance) is not None for key in keys)
     return (find_difference(actual["_shards"]["failed"], 0, "failed shards")
             or find_difference(actual["hits"].get("total"), expected["hits"].get("total"), "total")
-            or find_difference(list_sort_keys(actual), keys, "keys", 1e-4)
+            or find_difference(list_sort_keys(actual), keys, "keys", tolerance)
             or find_difference(list_sources(actual, untied_count), list_sources(expected, untied_count), "sources")
             or find_difference(actual.get("aggregations"), expected.get("aggregations"), "aggregations"))

@@ -64,7 +64,7 @@ SECURITY_SHAPES: dict[str, Callable[[Literals], Search]] = {
     "security: discover": lambda v: search_events(
         build_filter(v.two_days, build_term("labels.team", f"team-{v.draw(25)}")), sort=NEWEST_FIRST, size=500, track_total_hits=True, aggs=build_timeline("30m")),
     "security: brute force": lambda v: search_events(build_filter(v.two_days, FAILED, build_term("action", "login")), aggs=build_terms(
-        "source.ip", 20, build_distinct("user"), min_doc_count=3)),
+        "source.ip", 20, build_distinct("user"), min_doc_count=3, shard_size=500)),
     "security: port scans": lambda v: search_events(
         build_filter(v.two_hours, DENIED), aggs=build_terms("source.ip", 1, build_distinct("target.port"), order={"distinct": "desc"})),
     "security: top talkers": lambda v: search_events(v.two_days, aggs=build_terms("source.ip", 10, {**BYTE_SUM, **build_terms("target.ip", 3)})),
@@ -78,7 +78,7 @@ SECURITY_SHAPES: dict[str, Callable[[Literals], Search]] = {
     "security: heat map": lambda v: search_events(
         build_filter(v.two_days, build_term("outcome", "success")), aggs=build_timeline("1h", {"risks": {"histogram": {"field": "risk", "interval": 10}}})),
     "security: team > timeline > quantiles": lambda v: search_events(
-        v.two_days, aggs=build_terms("labels.team", 5, build_timeline("6h", build_quantiles("nanos")))),
+        v.two_days, aggs=build_terms("labels.team", 5, build_timeline("6h", build_quantiles("source.port")))),
     "security: rate of a host": lambda v: search_events(build_filter(v.two_days, draw_host(v)), aggs=build_timeline("10m", BYTE_SUM)),
     "security: overview": lambda v: search_events(v.two_days, aggs={
         **build_terms("action", 10), **build_terms("outcome", 2), **build_terms("severity", 10), **build_distinct("host"), **BYTE_SUM,

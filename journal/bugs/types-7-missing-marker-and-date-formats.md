@@ -10,4 +10,5 @@ Status: fixed
 - **Fix.** If the collapse field is the only sort key, the sort value is the group's key: the smallest value, or `null` for a missing integer. `search_after` refuses a substitute for `missing`.
   A listed date stands for its reading in each of the target's formats, as in a `terms` query.
 - **Cost.** OpenSearch shows the marker there, and has the same loss.
+- **No bug.** `exists` finds a text without a token in both systems. OpenSearch omits it only from a bare count, which it takes from the terms' statistics.
 - **Tests.** `GenerationIndependenceTest`: `collapsedPagesSkipNoGroup`, `includeAndExcludeSelectADateInEveryGeneration`

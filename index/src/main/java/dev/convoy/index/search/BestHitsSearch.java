@@ -11,17 +11,20 @@ import dev.convoy.index.search.hit.HitBounds;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.HitRequest;
+import dev.convoy.index.search.hit.SortKey;
 import dev.convoy.index.search.match.SegmentMatches;
 import dev.convoy.index.search.match.SegmentRange;
 import dev.convoy.index.search.match.SegmentRanking;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOFunction;
 
 /**
  * Collects the hits of one range of a segment from its most promising part on, and stops once the
@@ -101,7 +104,13 @@ record BestHitsSearch(
     if (termColumn != null) {
       return tryCollectByTerm(bounds, termColumn, checksTime);
     }
-    Column column = bounds.findDenseColumn();
+    Column column = bounds.findNumberColumn();
+    boolean isByTime = column != null && column.name().equals(Mapping.TIMESTAMP_FIELD);
+    if (column != null
+        && isByTime
+        && !(timestamps.isDense() && column.documents().isSingleValued())) {
+      return false;
+    }
     boolean isBySeqNo =
         score != null
             && request.sort().size() == 1
@@ -124,7 +133,7 @@ record BestHitsSearch(
     if (column == null) {
       return score != null && tryCollectBySeqNo(bounds, score, limits);
     }
-    if (timestamps.isSorted() && column.name().equals(Mapping.TIMESTAMP_FIELD)) {
+    if (timestamps.isSorted() && isByTime) {
       if (!request.favorsOldDocuments() || plan.hits().hasPreviousPage()) {
         return false;
       }
@@ -137,7 +146,6 @@ record BestHitsSearch(
     if (order == null) {
       return false;
     }
-    boolean isByTime = column.name().equals(Mapping.TIMESTAMP_FIELD);
     var slices =
         new RankSlices(
             order, findRanks(order, isByTime), request.sort().getFirst().descending(), limits);
@@ -146,10 +154,11 @@ record BestHitsSearch(
       slices.dropUnneeded(value -> bounds.mayEnterQueue(value, queue));
     }
     return tryCollectSlices(
-        column,
-        slices,
-        checksTime && !isByTime,
-        () -> bounds.mayEnterQueue(slices.getNextValue(), queue));
+            column,
+            slices,
+            checksTime && !isByTime,
+            () -> bounds.mayEnterQueue(slices.getNextValue(), queue))
+        && !bounds.mayLackValue(column, queue);
   }
 
   /** A keyword's postings give the documents in order. */
@@ -196,10 +205,13 @@ record BestHitsSearch(
       if (matches == null) {
         return true;
       }
-      collectAllHits(matches);
+      // With one term, the second key decides, and the timestamps of later documents descend.
+      BytesRef term =
+          count == 1 && isThenNewestFirst() ? BytesRef.deepCopyOf(termsInOrder.apply(rank)) : null;
+      collectHits(matches, doc -> term == null || bounds.mayEnterQueue(term, doc, queue));
       rank += count;
     }
-    return column.documents().documentCount() == range.leaf().reader().maxDoc();
+    return !bounds.mayLackValue(column, queue);
   }
 
   /** Sequence numbers roughly follow time, and the bounds make up for the difference. */
@@ -258,12 +270,22 @@ record BestHitsSearch(
       if (matches == null) {
         break;
       }
-      collectAllHits(matches);
+      collectHits(matches, _ -> true);
     }
     return true;
   }
 
-  private void collectAllHits(SegmentMatches matches) throws IOException {
+  private boolean isThenNewestFirst() {
+    List<SortKey> sort = plan.request().hits().sort();
+    return timestamps.isSorted()
+        && sort.size() == 2
+        && sort.getLast().descending()
+        && plan.hits().readsColumn(1, Mapping.TIMESTAMP_FIELD);
+  }
+
+  /** Stops at a document for which {@code needsRest} fails. */
+  private void collectHits(SegmentMatches matches, IOFunction<Integer, Boolean> needsRest)
+      throws IOException {
     HitPlan.SegmentCollector hits =
         plan.hits()
             .openSegment(searcher, range.leaf().reader(), matches.getScores(), range.budget());
@@ -273,6 +295,9 @@ record BestHitsSearch(
       if (count > 0) {
         batch.setDocuments(docs, count);
         hits.collectBatch(batch, false, queue);
+        if (!needsRest.apply(docs[count - 1])) {
+          return;
+        }
       }
       if (matches.getCandidateCount() > ColumnValues.BATCH_SIZE) {
         range.budget().checkDeadline();

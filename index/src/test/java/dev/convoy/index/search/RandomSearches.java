@@ -244,8 +244,22 @@ final class RandomSearches {
         .formatted(
             field,
             choose("asc", "desc"),
-            choose("", "", "", ",'missing':'_first'", ",'mode':'min'", ",'mode':'max'"),
-            choose("", "", ",{'price':'desc'}", ",'ratio','kind'", ",'_score'"));
+            choose(
+                "",
+                "",
+                "",
+                ",'missing':'_first'",
+                ",'mode':'min'",
+                field.matches("sizes|wide")
+                    ? ",'mode':'" + choose("max", "sum", "avg") + "'"
+                    : ",'mode':'max'"),
+            choose(
+                "",
+                "",
+                ",{'@timestamp':'desc'}",
+                ",{'price':'desc'}",
+                ",'ratio','kind'",
+                ",'_score'"));
   }
 
   private String generateQuery(int depth) {
@@ -269,7 +283,36 @@ final class RandomSearches {
   }
 
   private String generateLeaf() {
-    return switch (random.nextInt(20)) {
+    return switch (random.nextInt(24)) {
+      case 20 ->
+          "{'regexp':{'%s}}"
+              .formatted(
+                  choose(
+                      "user':'u[1-3].*77'",
+                      "user':'.*(12|34)5.?'",
+                      "user':'u1{2,3}0?'",
+                      "rare':'[^a]1.*'",
+                      "story':'w.+11'"));
+      case 21 ->
+          "{'fuzzy':{'%s':{'value':'%s%d','fuzziness':%d}}}"
+              .formatted(
+                  choose("user", "story"),
+                  choose("u", "w"),
+                  drawSkewed(9_000),
+                  random.nextInt(1, 3));
+      case 22 ->
+          "{'geo_polygon':{'location':{'points':['0,0','70,-9.5',%s]}}}"
+              .formatted(
+                  join(
+                      4,
+                      () ->
+                          "'%d,%d'".formatted(random.nextInt(-60, 91), random.nextInt(-180, 181))));
+      case 23 ->
+          "{'%s':{'story':{'query':'%s','slop':%s}}}"
+              .formatted(
+                  choose("match_phrase", "match_phrase_prefix"),
+                  generateWords(3),
+                  choose("0", "0", "1", "3"));
       case 0, 1 -> "{'term':{'kind':'k%d'}}".formatted(random.nextInt(7));
       case 2 -> "{'term':{'tags':'t%d'}}".formatted(random.nextInt(40));
       case 3 ->

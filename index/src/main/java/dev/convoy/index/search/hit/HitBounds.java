@@ -7,6 +7,7 @@ import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.index.LeafReader;
@@ -14,11 +15,15 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the hits of one segment, and of its blocks of documents, by the first sort key. A search
- * that visits the best blocks first can skip most of the others.
+ * Bounds the hits of one segment, and of its blocks of documents, by the sort keys. A search that
+ * visits the best blocks first can skip most of the others.
  */
 public final class HitBounds {
+  /** Further keys rarely decide, and would cost a read per block. */
+  private static final int MAX_KEY_COUNT = 3;
+
   private final HitPlan plan;
+  private final List<SortSource> sources;
   private final SortSource firstSource;
   private final SnapshotSearcher searcher;
   private final LeafReader reader;
@@ -30,12 +35,13 @@ public final class HitBounds {
 
   HitBounds(
       HitPlan plan,
-      SortSource firstSource,
+      List<SortSource> sources,
       SnapshotSearcher searcher,
       LeafReader reader,
       @Nullable Float constantScore) {
     this.plan = plan;
-    this.firstSource = firstSource;
+    this.sources = sources;
+    this.firstSource = sources.getFirst();
     this.searcher = searcher;
     this.reader = reader;
     this.constantScore = constantScore;
@@ -48,7 +54,9 @@ public final class HitBounds {
   /** Returns false if no document of the segment can enter {@code queue}. */
   public boolean mayContainHits(HitQueue queue) throws IOException {
     SortSource.Span span = findSpan(ValueBounds.ALL_BLOCKS);
-    return span == null || plan.mayEnterQueue(createHit(span.first(), seqNos.minimum()), queue);
+    return span == null
+        || plan.mayEnterQueue(
+            createBestHit(span.first(), ValueBounds.ALL_BLOCKS, seqNos.minimum()), queue);
   }
 
   public boolean hasBlocks() throws IOException {
@@ -66,16 +74,32 @@ public final class HitBounds {
             new Block(
                 Math.max(startDoc, block << shift),
                 Math.min(endDoc, (block + 1) << shift),
-                createHit(span.first(), seqNos.getMinimum(block))));
+                createBestHit(span.first(), block, seqNos.getMinimum(block))));
       }
     }
     blocks.sort((left, right) -> plan.compareBound(left.bestHit, right.bestHit));
     return blocks;
   }
 
-  /** Returns the column of the first sort key, if each document has exactly one value in it. */
-  public @Nullable Column findDenseColumn() {
-    return firstSource.findDenseColumn(reader);
+  /** Returns the column of a numeric sort in which documents follow the order of their values. */
+  public @Nullable Column findNumberColumn() {
+    return firstSource.findNumberColumn(reader);
+  }
+
+  /** Returns false if no document without a value of the first key can enter {@code queue}. */
+  public boolean mayLackValue(Column column, HitQueue queue) {
+    return column.documents().documentCount() < reader.maxDoc()
+        && plan.mayEnterQueue(createHit(firstSource.getMissingValue(), seqNos.minimum()), queue);
+  }
+
+  /**
+   * Returns false if no document with {@code term} in the block of {@code doc} can enter {@code
+   * queue}.
+   */
+  public boolean mayEnterQueue(BytesRef term, int doc, HitQueue queue) throws IOException {
+    return plan.mayEnterQueue(
+        createBestHit(firstSource.decodeTerm(term), doc >>> seqNos.blockShift(), seqNos.minimum()),
+        queue);
   }
 
   /** Returns false if no document with this or a later value of that column can enter the queue. */
@@ -123,9 +147,26 @@ public final class HitBounds {
     return firstSource.findSpan(searcher, reader, block, constantScore);
   }
 
-  private Hit createHit(@Nullable Object firstValue, long seqNo) {
-    int shard = searcher.getSnapshot().getShardId().shard();
+  /** Adds the best values of the following keys in {@code block}, as far as they have bounds. */
+  private Hit createBestHit(@Nullable Object firstValue, int block, long seqNo) throws IOException {
     @Nullable Object[] values = {firstValue};
+    for (SortSource source : sources.subList(1, Math.min(sources.size(), MAX_KEY_COUNT))) {
+      SortSource.Span span = source.findSpan(searcher, reader, block, constantScore);
+      if (span == null) {
+        break;
+      }
+      values = Arrays.copyOf(values, values.length + 1);
+      values[values.length - 1] = span.first();
+    }
+    return createBound(values, seqNo);
+  }
+
+  private Hit createHit(@Nullable Object firstValue, long seqNo) {
+    return createBound(new @Nullable Object[] {firstValue}, seqNo);
+  }
+
+  private Hit createBound(@Nullable Object[] values, long seqNo) {
+    int shard = searcher.getSnapshot().getShardId().shard();
     return new Hit(searcher.getIndexName(), shard, seqNo, Float.NaN, values, null);
   }
 }

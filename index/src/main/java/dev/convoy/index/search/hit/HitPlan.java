@@ -86,6 +86,10 @@ public final class HitPlan {
     return isNewestFirst;
   }
 
+  public boolean readsColumn(int keyIndex, String name) {
+    return sources.get(keyIndex).columnName.equals(name);
+  }
+
   public boolean hasPreviousPage() {
     return afterValues.length > 0;
   }
@@ -114,16 +118,22 @@ public final class HitPlan {
   /** {@code constantScore} is the score of every match, if they have the same one. */
   public HitBounds openBounds(
       SnapshotSearcher searcher, LeafReader reader, @Nullable Float constantScore) {
-    return new HitBounds(this, sources.getFirst(), searcher, reader, constantScore);
+    return new HitBounds(this, sources, searcher, reader, constantScore);
   }
 
   /** Returns false if no hit from {@code bound} on can enter {@code queue}. */
   public boolean mayEnterQueue(Hit bound, HitQueue queue) {
     Hit threshold = queue.getThreshold();
-    // Incompatible types fail a search only if both have hits.
-    return threshold == null
-        || !Values.areComparable(bound.sortValues()[0], threshold.sortValues()[0])
-        || compareBound(bound, threshold) <= 0;
+    if (threshold == null) {
+      return true;
+    }
+    for (int i = 0; i < bound.sortValues().length; i++) {
+      // Incompatible types fail a search only if both have hits.
+      if (!Values.areComparable(bound.sortValues()[i], threshold.sortValues()[i])) {
+        return true;
+      }
+    }
+    return compareBound(bound, threshold) <= 0;
   }
 
   /** Returns false if earlier pages have returned every hit up to {@code bound}. */
@@ -136,9 +146,9 @@ public final class HitPlan {
         || request.sort().getFirst().compare(bound.sortValues()[0], afterValues[0]) >= 0;
   }
 
-  /** A bound has only the first sort value, so it can break no tie if there are further keys. */
+  /** A bound that lacks the last sort values can break no tie. */
   int compareBound(Hit bound, Hit other) {
-    return sources.size() == 1
+    return sources.size() == bound.sortValues().length
         ? request.compare(bound, other)
         : request.compareSortValues(bound.sortValues(), other.sortValues());
   }

@@ -55,6 +55,37 @@ interface HitRanks {
     };
   }
 
+  /** Ranks the sums, or the rounded averages, of integers. */
+  static HitRanks ofSums(ColumnValues column, SortKey key) {
+    long inversion = key.descending() ? -1 : 0;
+    return (batch, _, ranks) -> {
+      int valueCount = column.readBatch(batch);
+      long[] values = column.getValues();
+      int[] rows = column.getRows();
+      Arrays.fill(
+          ranks, 0, batch.getCount(), key.missing().equals(SortKey.LAST) ? LAST_RANK : NO_RANK);
+      for (int start = 0, end; start < valueCount; start = end) {
+        long sum = 0;
+        long magnitudes = 0;
+        for (end = start; end < valueCount && rows[end] == rows[start]; end++) {
+          sum += values[end];
+          magnitudes |= values[end] ^ (values[end] >> 63);
+        }
+        long count = end - start;
+        boolean mayOverflow =
+            Long.numberOfLeadingZeros(magnitudes) + Long.numberOfLeadingZeros(count)
+                < Long.SIZE + 3;
+        ranks[rows[start]] =
+            mayOverflow
+                ? NO_RANK
+                : inversion
+                    ^ (key.mode() == SortKey.Mode.SUM
+                        ? sum
+                        : Math.floorDiv(2 * sum + count, 2 * count));
+      }
+    };
+  }
+
   static HitRanks ofScores(Scores scores, SortKey key) {
     return (batch, _, ranks) -> {
       int[] docs = batch.getDocs();

@@ -5,6 +5,7 @@ import dev.convoy.index.engine.column.ValueOrder;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.query.Area;
 import dev.convoy.index.search.query.DeferredQuery;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
@@ -263,6 +264,7 @@ public final class MatchPlan {
     long byteCount =
         switch (node) {
           case Filter.General _, Filter.Phrase _, Filter.ManyTerms _ -> MAX_KEY_BYTES;
+          case Filter.AnyValue(_, Area _) -> MAX_KEY_BYTES;
           case Filter.AnyValue(_, ValuePredicate.AnyOf set) ->
               NODE_KEY_BYTES + (long) Long.BYTES * set.ascending().length;
           case Filter.AnyTerm(String field, List<BytesRef> terms) -> {

@@ -21,10 +21,8 @@ import java.util.function.ToLongFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.CollectionTerminatedException;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
-import org.apache.lucene.util.automaton.ByteRunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,54 +141,9 @@ public final class MergedTerms {
     return ordinals.toArray();
   }
 
-  /**
-   * Returns the ascending ordinals of the terms that match. It tests only those with its literal.
-   */
+  /** Returns the ascending ordinals of the terms that match. */
   int[] findMatches(PatternQuery pattern, SearchBudget budget) {
-    ByteRunnable automaton = pattern.getCompiled().getByteRunnable();
-    byte[] literal = pattern.getLiteral();
-    var ordinals = new IntArrayList();
-    for (int ordinal = 0, testCount = 0; ordinal < getCount(); ordinal++) {
-      int position =
-          literal.length == 0 ? offsets[ordinal] : findCandidate(literal, offsets[ordinal]);
-      while (ordinal < getCount() && offsets[ordinal + 1] < position + literal.length) {
-        ordinal++;
-      }
-      if (ordinal < getCount()
-          && automaton.run(bytes, offsets[ordinal], offsets[ordinal + 1] - offsets[ordinal])) {
-        ordinals.add(ordinal);
-      }
-      if (++testCount % (4 * ColumnValues.BATCH_SIZE) == 0) {
-        budget.checkDeadline();
-      }
-    }
-    budget.reserveBytes((long) Long.BYTES * ordinals.size());
-    return ordinals.toArray();
-  }
-
-  /**
-   * Returns a position from {@code from} on before which {@code literal} does not start. It
-   * compares the first, the middle and the last byte at eight positions at once.
-   */
-  private int findCandidate(byte[] literal, int from) {
-    long ones = 0x0101010101010101L;
-    int middle = literal.length / 2;
-    int last = literal.length - 1;
-    long firstBytes = ones * (literal[0] & 0xFF);
-    long middleBytes = ones * (literal[middle] & 0xFF);
-    long lastBytes = ones * (literal[last] & 0xFF);
-    int position = from;
-    for (; position + last + Long.BYTES <= bytes.length; position += Long.BYTES) {
-      long differences =
-          ((long) BitUtil.VH_LE_LONG.get(bytes, position) ^ firstBytes)
-              | ((long) BitUtil.VH_LE_LONG.get(bytes, position + middle) ^ middleBytes)
-              | ((long) BitUtil.VH_LE_LONG.get(bytes, position + last) ^ lastBytes);
-      long zeroBytes = (differences - ones) & ~differences & (ones << 7);
-      if (zeroBytes != 0) {
-        return position + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
-      }
-    }
-    return position;
+    return new PatternSearch(this, bytes, offsets, pattern).findMatches(budget);
   }
 
   private boolean isBelow(int ordinal, BytesRef term) {

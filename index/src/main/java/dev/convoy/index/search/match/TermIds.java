@@ -35,6 +35,9 @@ record TermIds(int first, int count, int @Nullable [] listed) {
   /** Looking a term up in a segment costs about as much as merging this many terms. */
   private static final int READS_PER_LOOKUP = 4;
 
+  /** About what the seeks of a fuzzy term cost in a segment. */
+  private static final int READS_PER_ANCHORED_PATTERN = 8_192;
+
   /** The matching {@code ordinals} of {@code terms}, and the ids that were found so far. */
   private record ShardMatches(
       @Nullable MergedTerms terms, int[] ordinals, @Nullable TermIds[] idsByLeaf) {}
@@ -68,7 +71,7 @@ record TermIds(int first, int count, int @Nullable [] listed) {
     return ids;
   }
 
-  /** Large sets and leading wildcards are evaluated once, on the shard's cached terms. */
+  /** Large sets and patterns are evaluated once, on the shard's cached terms. */
   private static ShardMatches findShardMatches(
       MultiTermQuery query, SnapshotSearcher searcher, SearchBudget budget) throws IOException {
     var idsByLeaf = new TermIds[searcher.getIndexReader().leaves().size()];
@@ -81,7 +84,11 @@ record TermIds(int first, int count, int @Nullable [] listed) {
     if (query instanceof PatternQuery pattern
         && pattern.getCompiled().type == CompiledAutomaton.AUTOMATON_TYPE.NORMAL) {
       MergedTerms terms =
-          MergedTerms.getOrMerge(query.getField(), searcher, _ -> Integer.MAX_VALUE, budget);
+          MergedTerms.getOrMerge(
+              query.getField(),
+              searcher,
+              _ -> pattern.isUnanchored() ? Integer.MAX_VALUE : READS_PER_ANCHORED_PATTERN,
+              budget);
       return new ShardMatches(terms, terms.findMatches(pattern, budget), idsByLeaf);
     }
     return new ShardMatches(null, IntsRef.EMPTY_INTS, idsByLeaf);

@@ -68,11 +68,11 @@ record Circle(
         axisLatitude);
   }
 
-  private static double decodeLatitude(long point) {
+  static double decodeLatitude(long point) {
     return GeoEncodingUtils.decodeLatitude((int) (point >> Integer.SIZE));
   }
 
-  private static double decodeLongitude(long point) {
+  static double decodeLongitude(long point) {
     return GeoEncodingUtils.decodeLongitude((int) point);
   }
 }

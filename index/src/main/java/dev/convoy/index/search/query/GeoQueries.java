@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.geo.LatLonGeometry;
 import org.apache.lucene.geo.Polygon;
 import org.apache.lucene.geo.Rectangle;
 import org.apache.lucene.search.BooleanClause;
@@ -87,13 +88,19 @@ public final class GeoQueries {
         new Polygon(
             ring.stream().mapToDouble(GeoPoint::latitude).toArray(),
             ring.stream().mapToDouble(GeoPoint::longitude).toArray());
+    Rectangle box = Rectangle.fromPolygon(new Polygon[] {polygon});
     DeferredQuery.SegmentResolver resolver =
         chooseByLayout(
             name,
-            Rectangle.fromPolygon(new Polygon[] {polygon}),
+            box,
             LatLonPoint.newPolygonQuery(name, polygon),
             LatLonDocValuesField.newSlowPolygonQuery(name, polygon));
-    return applyClauseOptions(type, clause, lookup, new DeferredQuery(name, _ -> resolver));
+    return applyClauseOptions(
+        type,
+        clause,
+        lookup,
+        new ValueQuery(
+            name, new Area(createBoxPredicate(box), LatLonGeometry.create(polygon)), resolver));
   }
 
   static Query compileDistance(JsonNode body, FieldLookup lookup) {

@@ -71,8 +71,10 @@ record TermCodec(MappedField field) {
     return applyConstant(new PrefixQuery(new Term(field.columnName(), toTerm(prefix))));
   }
 
-  /** {@code automaton} is deterministic, and accepts normalized values. */
-  Query createPattern(String description, Automaton automaton, boolean ignoresCase) {
+  /**
+   * {@code automaton} is deterministic, and accepts normalized values that contain {@code literal}.
+   */
+  Query createPattern(String description, Automaton automaton, String literal) {
     Automaton terms =
         field.conversion() instanceof Conversion.Flattened flattened
             ? Operations.determinize(
@@ -80,13 +82,8 @@ record TermCodec(MappedField field) {
                     List.of(Automata.makeString(flattened.toTerm("")), automaton)),
                 Operations.DEFAULT_DETERMINIZE_WORK_LIMIT)
             : automaton;
-    var term = new Term(field.columnName(), description);
-    boolean startsWithWildcard = description.startsWith("*") || description.startsWith("?");
     return applyConstant(
-        startsWithWildcard && !(field.conversion() instanceof Conversion.Flattened)
-            ? new PatternQuery(
-                term, terms, ignoresCase ? "" : PatternQuery.findLiteral(normalize(description)))
-            : new AutomatonQuery(term, terms));
+        new PatternQuery(new Term(field.columnName(), description), terms, literal));
   }
 
   private String toTerm(String value) {

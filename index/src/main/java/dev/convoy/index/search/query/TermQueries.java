@@ -27,6 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.Term;
@@ -195,12 +196,13 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
         name,
         "regexp",
         pattern,
-        text -> RegularExpressions.compilePattern("regexp", text, syntaxFlags, matchFlags));
+        text -> RegularExpressions.compilePattern("regexp", text, syntaxFlags, matchFlags),
+        text -> matchFlags == 0 ? RegularExpressions.findLiteral(text, syntaxFlags) : "");
   }
 
   /** Every close term scores alike, and the exact one adds its own score. */
   Query createFuzzy(String name, String text, Fuzziness fuzziness) {
-    Query close = createAutomaton(name, "fuzzy", text, fuzziness::createAutomaton);
+    Query close = createAutomaton(name, "fuzzy", text, fuzziness::createAutomaton, _ -> "");
     return new BooleanQuery.Builder()
         .add(close, Occur.MUST)
         .add(createTerm(name, text, false), Occur.SHOULD)
@@ -208,7 +210,11 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
   }
 
   private Query createAutomaton(
-      String name, String operation, String text, Function<String, Automaton> compiler) {
+      String name,
+      String operation,
+      String text,
+      Function<String, Automaton> compiler,
+      UnaryOperator<String> literalFinder) {
     MappedField field = findSearchableField(name);
     if (field == null) {
       return MatchNoDocsQuery.INSTANCE;
@@ -217,8 +223,10 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
       throw Fields.createTypeError(field, operation);
     }
     var codec = new TermCodec(field);
+    String normalized = codec.normalize(text);
     return size.addQuery(
-        codec.createPattern(operation + ":" + text, compiler.apply(codec.normalize(text)), false));
+        codec.createPattern(
+            operation + ":" + text, compiler.apply(normalized), literalFinder.apply(normalized)));
   }
 
   /** Returns null for an unmapped field. Throws if the field's values are not indexed. */
@@ -385,7 +393,9 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
     }
     return size.addQuery(
         codec.createPattern(
-            pattern, compileAutomaton(codec.normalize(pattern), ignoreCase), ignoreCase));
+            pattern,
+            compileAutomaton(codec.normalize(pattern), ignoreCase),
+            ignoreCase ? "" : PatternQuery.findLiteral(codec.normalize(pattern))));
   }
 
   static String escapeWildcards(String text) {
