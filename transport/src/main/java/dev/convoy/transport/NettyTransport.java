@@ -149,6 +149,15 @@ public final class NettyTransport implements Transport, Closeable {
   }
 
   @Override
+  public void scheduleMetadataTask(Duration delay, Runnable task) {
+    try {
+      var _ = metadataEventLoop.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException _) {
+      // The transport has closed.
+    }
+  }
+
+  @Override
   public void registerMessageHandler(Action action, BiConsumer<Peer, byte[]> handler) {
     dispatcher.registerMessageHandler(action, handler);
   }

@@ -25,6 +25,12 @@ public interface Transport {
   CompletableFuture<byte[]> request(
       String address, Action action, byte[] payload, Duration timeout);
 
+  /**
+   * Runs {@code task} on the I/O thread of {@link Action.Purpose#METADATA}, so that its messages
+   * wake no other thread. It must not block. A closed transport drops it.
+   */
+  void scheduleMetadataTask(Duration delay, Runnable task);
+
   void registerMessageHandler(Action action, BiConsumer<Peer, byte[]> handler);
 
   void registerRequestHandler(Action action, RequestHandler handler);

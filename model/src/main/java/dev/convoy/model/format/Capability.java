@@ -50,6 +50,9 @@ public enum Capability {
   /** Old generations are frozen, and then have no role, tail source or upstream of their own. */
   FROZEN_GENERATIONS(FeatureLevel.CAPABILITIES),
 
+  /** A session whose copies are all frozen probes rarely, and its source waits for that. */
+  DORMANT_SESSIONS(FeatureLevel.CAPABILITIES),
+
   /** A member of a failover group ends its wait after a boot once the others know of no rival. */
   SHORT_BOOT_WAIT(FeatureLevel.CAPABILITIES),
 

@@ -3,6 +3,7 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.replication.log.LogSummary;
@@ -12,6 +13,7 @@ import dev.convoy.protocol.replication.message.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +36,8 @@ final class ReceiverSession {
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
   private final Map<Long, ShardId> damagedShardsByHandle = new HashMap<>();
   private final Set<Subscription> activeSubscriptions = new LinkedHashSet<>();
+  private final Set<Subscription> frozenSubscriptions = new HashSet<>();
+  private final Dormancy dormancy = new Dormancy();
   private final List<PulledBatch> uncommittedBatches = new ArrayList<>();
   private final ByteWriter output = new ByteWriter(64);
   private long sourceId;
@@ -77,15 +81,21 @@ final class ReceiverSession {
   void unsubscribe(long handle) {
     activeSubscriptions.remove(subscriptions.remove(handle));
     damagedShardsByHandle.remove(handle);
+    dormancy.reset();
     Wire.writeTag(output, Wire.ReceiverMessage.UNSUBSCRIBE, handle);
   }
 
-  void setIdle(Subscription subscription, boolean idle) {
-    if (idle) {
-      activeSubscriptions.remove(subscription);
-    } else {
-      activeSubscriptions.add(subscription);
+  /** {@code isFrozen} tells that the subscription has started, and needs no further message. */
+  void deactivate(Subscription subscription, boolean isFrozen) {
+    activeSubscriptions.remove(subscription);
+    if (isFrozen) {
+      frozenSubscriptions.add(subscription);
     }
+  }
+
+  void activate(Subscription subscription) {
+    activeSubscriptions.add(subscription);
+    frozenSubscriptions.remove(subscription);
   }
 
   void reportProgress(long handle, long committedEnd) {
@@ -95,7 +105,15 @@ final class ReceiverSession {
 
   void sendProbe(long nowNanos) {
     uncommittedBatches.removeIf(batch -> tryReleaseCredit(batch, nowNanos));
-    Wire.writeTag(output, Wire.ReceiverMessage.PROBE, 0);
+    boolean mayPause =
+        frozenSubscriptions.size() == subscriptions.size()
+            && Capability.DORMANT_SESSIONS.isActive(node.state.cluster());
+    if (!mayPause) {
+      dormancy.reset();
+    } else if (!dormancy.isProbeDue(nowNanos)) {
+      return;
+    }
+    Wire.writeTag(output, Wire.ReceiverMessage.PROBE, mayPause ? Wire.DORMANT_PROBE_HANDLE : 0);
     output.writeLong(nowNanos);
     output.writeLong(lastVouchNanos);
   }
@@ -259,6 +277,7 @@ final class ReceiverSession {
       case VOUCH -> {
         long freshAtNanos = input.readLong();
         lastVouchNanos = input.readLong();
+        dormancy.onVouch(freshAtNanos);
         if (acceptsVouch()) {
           for (Subscription covered : activeSubscriptions) {
             covered.onVouch(freshAtNanos);

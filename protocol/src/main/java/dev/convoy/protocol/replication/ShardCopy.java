@@ -137,7 +137,7 @@ final class ShardCopy {
     }
     Subscription subscription = intake.findSubscription();
     if (subscription != null) {
-      subscription.setIdle(group != null);
+      subscription.setIdleGroup(group);
     }
     status.setIdleGroup(group);
     idleGroup = group;

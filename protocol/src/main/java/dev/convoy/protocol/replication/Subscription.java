@@ -10,6 +10,7 @@ import dev.convoy.protocol.replication.log.LogSummary;
 import dev.convoy.protocol.replication.message.FeedStart;
 import dev.convoy.protocol.replication.message.SourceTarget;
 import dev.convoy.protocol.replication.message.Wire;
+import org.jspecify.annotations.Nullable;
 
 /** One copy's intake of history from its source. The counterpart is {@link Feed}. */
 final class Subscription {
@@ -56,8 +57,13 @@ final class Subscription {
     return vouched && sourceCommittedEnd <= copy.host.getAppliedEnd();
   }
 
-  void setIdle(boolean idle) {
-    session.setIdle(this, idle);
+  /** Null stands for an active copy. */
+  void setIdleGroup(@Nullable IdleGroup group) {
+    if (group == null) {
+      session.activate(this);
+    } else {
+      session.deactivate(this, started && group.key instanceof IdleGroup.Frozen);
+    }
   }
 
   void handleEvent(Runnable event) {

@@ -121,7 +121,12 @@ public final class WriteDetours {
     return links.values().stream().filter(link -> link.relay != null).count();
   }
 
-  /** Call it every {@link #TICK_INTERVAL}. */
+  /** Only {@link #startRequest} makes this true. */
+  public synchronized boolean needsTicks() {
+    return !links.isEmpty();
+  }
+
+  /** Call it every {@link #TICK_INTERVAL}, while {@link #needsTicks}. */
   public void tick() {
     List<Runnable> actions = new ArrayList<>();
     synchronized (this) {

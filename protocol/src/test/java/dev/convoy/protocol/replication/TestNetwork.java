@@ -6,6 +6,7 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
@@ -82,6 +83,7 @@ final class TestNetwork {
     boolean isDiskFull;
     boolean isStoreDown;
     boolean dropsSentFrames;
+    boolean isHostIdle;
 
     /** All delayed nodes must have the same value. */
     Duration sendDelay = Duration.ZERO;
@@ -146,6 +148,19 @@ final class TestNetwork {
       ClusterInfo.Builder cluster = state.cluster().toBuilder();
       cluster.getLeadershipBuilder().setBaseIncarnation(incarnation);
       applyDelta(MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(cluster));
+    }
+
+    /** Freezes the index with empty logs. */
+    void freezeIndex() {
+      IndexInfo.Builder index =
+          FrozenLogs.closeIndex(state.indices().get(1L).toBuilder())
+              .clearUnconfirmedShards()
+              .setFreezeId(1);
+      applyDelta(
+          MetadataDelta.newBuilder()
+              .setBaseVersion(state.version())
+              .setVersion(state.version() + 1)
+              .addIndices(index));
     }
 
     void setUpstream(int shard, String address) {
@@ -245,7 +260,8 @@ final class TestNetwork {
         case "getAppliedEnd" -> appliedEnd;
         case "getFlushedEnd" -> flushedEnd;
         case "hasWriteLease" -> true;
-        case "isCongested", "isIdle" -> false;
+        case "isCongested" -> false;
+        case "isIdle" -> isHostIdle;
         case "isDiskFull" -> isDiskFull;
         case "onEvent" -> events.add((ReplicationEvent) arguments[0]);
         case "delete" -> deletedCopyCount++;

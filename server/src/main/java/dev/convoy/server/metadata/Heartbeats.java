@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +39,15 @@ final class Heartbeats {
   private final LeaderClient client;
   private final StateReplica replica;
   private final SuspensionDetector suspensions;
-  private final Async timer;
   private final Supplier<@Nullable LeaderSession> localSession;
+
+  /** Spreads the heartbeats of the nodes on one machine. */
+  private final long phaseNanos = ThreadLocalRandom.current().nextLong(LEADER_INTERVAL.toNanos());
 
   private final NodeLeaseTracker tracker = new NodeLeaseTracker();
 
   private volatile long sessionId;
+  private volatile boolean isStopped;
 
   Heartbeats(
       String nodeName,
@@ -52,7 +56,6 @@ final class Heartbeats {
       LeaderClient client,
       StateReplica replica,
       SuspensionDetector suspensions,
-      Async timer,
       Supplier<@Nullable LeaderSession> localSession) {
     this.nodeName = nodeName;
     this.transport = transport;
@@ -60,7 +63,6 @@ final class Heartbeats {
     this.client = client;
     this.replica = replica;
     this.suspensions = suspensions;
-    this.timer = timer;
     this.localSession = localSession;
   }
 
@@ -71,6 +73,10 @@ final class Heartbeats {
         sendHeartbeat(name, true);
       }
     }
+  }
+
+  void stop() {
+    isStopped = true;
   }
 
   void setSessionId(long newSessionId) {
@@ -87,6 +93,19 @@ final class Heartbeats {
     tracker.recordOwnNode(
         state.nodes().getOrDefault(nodeName, NodeInfo.getDefaultInstance()), System.nanoTime());
     tracker.recordState(state, System.nanoTime());
+  }
+
+  /** Rounds the time to the leader's interval, so that all heartbeats share one wake-up. */
+  private void scheduleHeartbeat(Duration delay, String controller, boolean previousWasAnswered) {
+    long intervalNanos = LEADER_INTERVAL.toNanos();
+    long excessNanos = Math.floorMod(System.nanoTime() + phaseNanos, intervalNanos);
+    transport.scheduleMetadataTask(
+        delay.minusNanos(excessNanos),
+        () -> {
+          if (!isStopped) {
+            sendHeartbeat(controller, previousWasAnswered);
+          }
+        });
   }
 
   /** A node that hears no responses learns of no placement, so it must not count as alive. */
@@ -112,11 +131,12 @@ final class Heartbeats {
             .thenApply(bytes -> MetadataCodec.parse(ControllerStatus.parser(), bytes)),
         status -> {
           LeaderSession session = localSession.get();
-          timer.schedule(
+          scheduleHeartbeat(
               status.getLeader() || (session != null && session.needsConfirmationFrom(controller))
                   ? LEADER_INTERVAL
                   : STANDBY_INTERVAL,
-              () -> sendHeartbeat(controller, true));
+              controller,
+              true);
           if (session != null && !controller.equals(nodeName)) {
             session.recordPeerTerm(controller, status.getRaftTerm(), sentAtNanos);
           }
@@ -124,7 +144,7 @@ final class Heartbeats {
             client.setLeader(address);
           }
         },
-        _ -> timer.schedule(LEADER_INTERVAL, () -> sendHeartbeat(controller, false)));
+        _ -> scheduleHeartbeat(LEADER_INTERVAL, controller, false));
   }
 
   /** Returns whether the sender is the newest leader that this node has heard from. */

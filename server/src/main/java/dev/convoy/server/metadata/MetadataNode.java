@@ -113,7 +113,6 @@ public final class MetadataNode implements MetadataService, Closeable {
             client,
             replica,
             suspensions,
-            timer,
             this::findSession);
     administration =
         new ControllerAdministration(transport, controllers, controller, this::acceptRollback);
@@ -317,6 +316,7 @@ public final class MetadataNode implements MetadataService, Closeable {
 
   @Override
   public void close() throws IOException {
+    heartbeats.stop();
     timer.close();
     samplerThread.close();
     loadTimer.close();

@@ -12,6 +12,7 @@ import dev.convoy.protocol.write.WriteDetours;
 import dev.convoy.server.metadata.client.Async;
 import dev.convoy.server.metadata.client.MetadataCodec;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.runtime.OnDemandTimer;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportException;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,8 @@ public final class RelayingSender implements PrimarySender, Closeable {
   private final Supplier<ClusterState> getState;
   private final MemoryBudget budget;
   private final WriteDetours detours;
-  private final Async timer;
+  private final ScheduledExecutorService timer;
+  private final OnDemandTimer ticks;
 
   /** Registers the request handler. {@code budget} holds the writes that this node relays. */
   public RelayingSender(
@@ -49,8 +52,9 @@ public final class RelayingSender implements PrimarySender, Closeable {
     this.getState = getState;
     this.budget = budget;
     detours = new WriteDetours(nodeName, new DetourHost());
-    timer = new Async(executors, "write-detours");
-    timer.scheduleRepeatedly(WriteDetours.TICK_INTERVAL, detours::tick);
+    timer = executors.createScheduler("write-detours");
+    ticks =
+        new OnDemandTimer(timer, WriteDetours.TICK_INTERVAL, detours::tick, detours::needsTicks);
     transport.registerRequestHandler(Action.RELAY, (_, payload) -> handleRequest(payload));
   }
 
@@ -64,6 +68,7 @@ public final class RelayingSender implements PrimarySender, Closeable {
     WriteDetours.Request request =
         detours.startRequest(
             node, () -> result.completeExceptionally(createLinkError(node.getName())));
+    ticks.start();
     NodeInfo relay = request.getRelay();
     Async.addCallbacks(
         relay == null
@@ -87,7 +92,7 @@ public final class RelayingSender implements PrimarySender, Closeable {
 
   @Override
   public void close() {
-    timer.close();
+    timer.shutdownNow();
   }
 
   /** Sends a probe if {@code shardWrite} is null. */

@@ -27,6 +27,7 @@ import dev.convoy.server.monitor.WriteStage;
 import dev.convoy.server.monitor.WriteStageTimers;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.runtime.OnDemandTimer;
 import dev.convoy.transport.TransportException;
 import java.io.Closeable;
 import java.security.SecureRandom;
@@ -67,6 +68,7 @@ public final class WriteCoordinator implements Closeable {
   private final Executor workers;
   private final WriteStageTimers stages;
   private final ScheduledExecutorService timer;
+  private final OnDemandTimer progressChecks;
   private final Set<RunningWrite> runningWrites = ConcurrentHashMap.newKeySet();
   private final Map<String, CompletableFuture<CommandResult>> creations = new ConcurrentHashMap<>();
 
@@ -86,13 +88,13 @@ public final class WriteCoordinator implements Closeable {
     workers = executors.requestWorkers;
     stages = executors.getWriteStages();
     timer = executors.createScheduler("write-coordinator");
-    metadata.addListener(this::onStateChanged);
-    var _ =
-        timer.scheduleWithFixedDelay(
+    progressChecks =
+        new OnDemandTimer(
+            timer,
+            Duration.ofMillis(PROGRESS_CHECK_INTERVAL_MILLIS),
             this::checkProgress,
-            PROGRESS_CHECK_INTERVAL_MILLIS,
-            PROGRESS_CHECK_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+            () -> !runningWrites.isEmpty());
+    metadata.addListener(this::onStateChanged);
   }
 
   /** Gives every item a result, then completes with a token that covers them. */
@@ -127,6 +129,7 @@ public final class WriteCoordinator implements Closeable {
         new RunningWrite(items, options, executor, wasLeader, createTargets(missingTargets));
     requestCount.increment();
     runningWrites.add(write);
+    progressChecks.start();
     write.tasks.runSerialized(write::checkProgress);
     if (!write.preconditions.isEmpty()) {
       var _ =

@@ -85,6 +85,9 @@ public final class Wire {
    */
   public static final int HISTORY_GONE_WITH_END = 4;
 
+  /** The handle of a PROBE after which the receiver may be silent for 45 s. */
+  public static final int DORMANT_PROBE_HANDLE = 1;
+
   /** Whether a VOUCH applies to a subscription. */
   public enum Coverage {
     UNVOUCHED,
