@@ -6,7 +6,7 @@ import org.apache.lucene.util.BitUtil;
 /** Scans and hashes text eight bytes at a time. */
 final class ByteSearch {
   private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = LOW_BITS << 7;
+  static final long HIGH_BITS = LOW_BITS << 7;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private ByteSearch() {}
@@ -33,6 +33,18 @@ final class ByteSearch {
       }
     }
     return end;
+  }
+
+  static boolean isAscii(byte[] text, int start, int end) {
+    long bits = 0;
+    int offset = start;
+    for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
+      bits |= (long) BitUtil.VH_LE_LONG.get(text, offset);
+    }
+    for (; offset < end; offset++) {
+      bits |= text[offset];
+    }
+    return (bits & HIGH_BITS) == 0;
   }
 
   /** Has no random seed, so that equal input is encoded equally. The range must not be empty. */
@@ -65,7 +77,7 @@ final class ByteSearch {
     return word;
   }
 
-  private static long mixBits(long value) {
+  static long mixBits(long value) {
     long product = (value ^ (value >>> Integer.SIZE)) * GOLDEN_RATIO;
     return product ^ (product >>> Integer.SIZE);
   }

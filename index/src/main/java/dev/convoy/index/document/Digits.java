@@ -8,6 +8,8 @@ public final class Digits {
   /** The most decimal digits that always fit a long. */
   public static final int MAX_DECIMAL_COUNT = 18;
 
+  static final long ASCII_ZEROS = 0x3030303030303030L;
+
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(MAX_DECIMAL_COUNT + 1).toArray();
 
@@ -29,10 +31,24 @@ public final class Digits {
   /** Returns the offset of the first byte from {@code start} on that is no decimal digit. */
   public static int skipDigits(byte[] text, int start, int end) {
     int offset = start;
-    while (offset < end && isDigit(text[offset])) {
-      offset++;
+    for (; offset < end; offset += Long.BYTES) {
+      long others = matchNonDigits(ByteSearch.readWord(text, offset));
+      if (others != 0) {
+        return Math.min(end, offset + Long.numberOfTrailingZeros(others) / Byte.SIZE);
+      }
     }
-    return offset;
+    return Math.max(start, end);
+  }
+
+  /** Has the same result for texts that differ only in the values of their decimal digits. */
+  static long hashWithoutDigits(byte[] text, int start, int end) {
+    long hash = (long) end - start;
+    for (int offset = start; offset < end; offset += Long.BYTES) {
+      long word = ByteSearch.readWord(text, offset);
+      long others = word & ((matchNonDigits(word) >>> (Byte.SIZE - 1)) * 0xFF);
+      hash = ByteSearch.mixBits(hash ^ (others << (Byte.SIZE * Math.max(0, offset + Long.BYTES - end))));
+    }
+    return hash;
   }
 
   public static long getPowerOfTen(int exponent) {
@@ -46,14 +62,31 @@ public final class Digits {
 
   /** Returns the value of {@code count} decimal digits, or -1 if a byte is no digit. */
   public static long parseDecimal(byte[] text, int start, int count) {
-    long value = 0;
-    for (int offset = start; offset < start + count; offset++) {
-      if (!isDigit(text[offset])) {
-        return -1;
-      }
-      value = value * 10 + (text[offset] - '0');
+    if (count <= Long.BYTES) {
+      return count <= 0 ? 0 : parseWord(ByteSearch.readWord(text, start), count);
     }
-    return value;
+    long high = parseDecimal(text, start, count - Long.BYTES);
+    long low = parseWord(ByteSearch.readWord(text, start + count - Long.BYTES), Long.BYTES);
+    return (high | low) < 0 ? -1 : high * POWERS_OF_TEN[Long.BYTES] + low;
+  }
+
+  /** Converts the first {@code count} bytes at once: to pairs, to groups of four, and to one. */
+  private static long parseWord(long word, int count) {
+    int unusedBits = Long.SIZE - Byte.SIZE * count;
+    if (matchNonDigits(word) << unusedBits != 0) {
+      return -1;
+    }
+    long digits = (word ^ ASCII_ZEROS) << unusedBits;
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long groups = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (groups * 10_000 + (groups >>> 32)) & 0xFFFFFFFFL;
+  }
+
+  /** Sets exactly the high bit of each byte that is no decimal digit. */
+  private static long matchNonDigits(long word) {
+    long values = word ^ ASCII_ZEROS;
+    return (((values & ~ByteSearch.HIGH_BITS) + 0x7676767676767676L) | values)
+        & ByteSearch.HIGH_BITS;
   }
 
   /** Like {@link #parseDecimal} in base 16, where {@code letterA} is the digit for ten. */

@@ -24,6 +24,9 @@ final class DocumentEncoder {
    */
   private static final int TEMPLATE_RETRY_INTERVAL = 64;
 
+  private static final int HINT_COUNT = 2048;
+  private static final int MAX_HINTED_BYTES = 128;
+
   private final Dictionary dictionary;
   private final DictionaryBuilder builder;
   private final TemplateBuilder templateBuilder = new TemplateBuilder();
@@ -34,6 +37,12 @@ final class DocumentEncoder {
 
   /** By column: the number of consecutive inline values. */
   private int[] inlineCounts = new int[0];
+
+  /**
+   * By the hash of a column and a value without its digits: the template that such a value had, plus
+   * one. Trying it is cheaper than deriving and finding the template again.
+   */
+  private final char[] templateHints = new char[HINT_COUNT];
 
   DocumentEncoder(Dictionary dictionary) {
     this.dictionary = dictionary;
@@ -123,6 +132,8 @@ final class DocumentEncoder {
     } else if (column.templates().size() > 0
         && tryTemplate(column, recentTemplates[column.id()], text, start, end, bits)) {
       return;
+    } else if (tryHintedTemplate(column, text, start, end, bits)) {
+      return;
     } else if (end - start > DictionaryBuilder.EAGER_TEMPLATE_BYTES
         && inlineCount > TEMPLATE_RETRY_INTERVAL
         && inlineCount % TEMPLATE_RETRY_INTERVAL != 0) {
@@ -142,9 +153,32 @@ final class DocumentEncoder {
       }
     } else if (tryTemplate(column, index, text, start, end, bits)) {
       recentTemplates[column.id()] = index;
+      if (end - start <= MAX_HINTED_BYTES) {
+        templateHints[findHintSlot(column, text, start, end)] = (char) (index + 1);
+      }
     } else {
       throw new IllegalStateException("template " + template + " does not match its own value");
     }
+  }
+
+  private boolean tryHintedTemplate(
+      Column column, byte[] text, int start, int end, BitWriter bits) {
+    int index =
+        end - start > MAX_HINTED_BYTES
+            ? -1
+            : templateHints[findHintSlot(column, text, start, end)] - 1;
+    // The slot may belong to another column.
+    if (index < 0
+        || index >= column.templates().size()
+        || !tryTemplate(column, index, text, start, end, bits)) {
+      return false;
+    }
+    recentTemplates[column.id()] = index;
+    return true;
+  }
+
+  private static int findHintSlot(Column column, byte[] text, int start, int end) {
+    return ((int) Digits.hashWithoutDigits(text, start, end) + column.id()) & (HINT_COUNT - 1);
   }
 
   private WordEncoder getWordEncoder(Column column) {

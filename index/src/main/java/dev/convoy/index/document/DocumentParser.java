@@ -34,7 +34,8 @@ final class DocumentParser {
       throw ConvoyException.illegalArgument(
           "the source has " + length + " bytes; the limit is " + MAX_SOURCE_BYTES);
     }
-    if (!UnsafeByteOperations.unsafeWrap(buffer, offset, length).isValidUtf8()) {
+    if (!ByteSearch.isAscii(buffer, offset, offset + length)
+        && !UnsafeByteOperations.unsafeWrap(buffer, offset, length).isValidUtf8()) {
       throw Mapping.createParsingError("failed to parse: the source is not valid UTF-8");
     }
     var document = new ParsedDocument(buffer, offset, offset + length, mapping);

@@ -75,6 +75,10 @@ public final class Mapping {
   private final Map<String, MappedField> aliasesByName = new HashMap<>();
   private final List<MappedField> flattenedFields = new ArrayList<>();
   private final List<MappedField> fields;
+
+  /** Each value is looked up here, which a shared list class makes several times as slow. */
+  private final MappedField[] fieldsByOrdinal;
+
   private final int maxMultiFieldCount;
 
   /** {@code leadingNames} get the first ordinals; other fields follow in tree order. */
@@ -89,6 +93,7 @@ public final class Mapping {
         fieldsByName.values().stream()
             .sorted(Comparator.comparingInt(MappedField::ordinal))
             .toList();
+    this.fieldsByOrdinal = fields.toArray(MappedField[]::new);
     this.maxMultiFieldCount =
         fields.stream().mapToInt(field -> field.multiFields().size()).max().orElse(0);
   }
@@ -294,7 +299,7 @@ public final class Mapping {
   }
 
   public MappedField getField(int ordinal) {
-    return fields.get(ordinal);
+    return fieldsByOrdinal[ordinal];
   }
 
   /** Returns the leaf fields and multi-fields, by ordinal. */
