@@ -83,7 +83,10 @@ final class CopyHostAdapter implements CopyHost {
   @Override
   public void apply(RecordBatch batch) {
     copy.applier.enqueue(batch);
-    context.applies.execute(applyTask);
+    // The next tick applies several batches together, which saves wake-ups and cache misses.
+    if (!copy.maintenance.isUnsearchedBackup() || copy.applier.isApplyUrgent()) {
+      context.applies.execute(applyTask);
+    }
   }
 
   @Override

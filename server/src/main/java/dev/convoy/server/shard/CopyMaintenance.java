@@ -182,6 +182,10 @@ final class CopyMaintenance {
     return isSearchExpected;
   }
 
+  boolean isUnsearchedBackup() {
+    return !isSearchExpected && getRole().mayOmitColumns;
+  }
+
   /**
    * Opens every column of a downloaded copy. The first searches would otherwise read and verify
    * whole columns, which takes seconds on a large shard.

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,7 +65,18 @@ final class RecordApplier {
   void applyOrDelegate() {
     if (queuedBytes.get() <= MAX_SHARED_TASK_BYTES && lock.tryLock()) {
       applyAndUnlock();
-    } else if (!batches.isEmpty() && delegated.compareAndSet(false, true)) {
+    } else {
+      delegateQueue();
+    }
+  }
+
+  /** Returns whether the queue must not wait for the next tick. Call it after {@link #enqueue}. */
+  boolean isApplyUrgent() {
+    return !waiters.isEmpty() || queuedBytes.get() > MAX_SHARED_TASK_BYTES / 2;
+  }
+
+  private void delegateQueue() {
+    if (!batches.isEmpty() && delegated.compareAndSet(false, true)) {
       context.workers.execute(
           () -> {
             lock.lock();
@@ -80,6 +92,11 @@ final class RecordApplier {
     }
     var waiter = new Waiter(end, new CompletableFuture<>());
     waiters.add(waiter);
+    try {
+      delegateQueue();
+    } catch (RejectedExecutionException _) {
+      // The node is stopping, which fails the waiter.
+    }
     completeWaiters();
     return waiter
         .future
