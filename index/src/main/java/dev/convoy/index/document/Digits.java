@@ -46,7 +46,9 @@ public final class Digits {
     for (int offset = start; offset < end; offset += Long.BYTES) {
       long word = ByteSearch.readWord(text, offset);
       long others = word & ((matchNonDigits(word) >>> (Byte.SIZE - 1)) * 0xFF);
-      hash = ByteSearch.mixBits(hash ^ (others << (Byte.SIZE * Math.max(0, offset + Long.BYTES - end))));
+      hash =
+          ByteSearch.mixBits(
+              hash ^ (others << (Byte.SIZE * Math.max(0, offset + Long.BYTES - end))));
     }
     return hash;
   }

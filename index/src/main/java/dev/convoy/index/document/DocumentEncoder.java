@@ -39,8 +39,8 @@ final class DocumentEncoder {
   private int[] inlineCounts = new int[0];
 
   /**
-   * By the hash of a column and a value without its digits: the template that such a value had, plus
-   * one. Trying it is cheaper than deriving and finding the template again.
+   * By the hash of a column and a value without its digits: the template that such a value had,
+   * plus one. Trying it is cheaper than deriving and finding the template again.
    */
   private final char[] templateHints = new char[HINT_COUNT];
 

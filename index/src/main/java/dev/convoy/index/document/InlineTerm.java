@@ -103,13 +103,15 @@ record InlineTerm(
     long hundreds = ((halves * 10_486) >>> 20) & 0x0000007F0000007FL;
     long pairs = hundreds | (halves - 100 * hundreds) << 16;
     long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
-    return (tens | (pairs - 10 * tens) << 8 | Digits.ASCII_ZEROS) >>> (Byte.SIZE * (Long.BYTES - count));
+    return (tens | (pairs - 10 * tens) << 8 | Digits.ASCII_ZEROS)
+        >>> (Byte.SIZE * (Long.BYTES - count));
   }
 
   private long formatHex(long value) {
     long nibbles = Long.reverseBytes(Long.expand(value, 0x0F0F0F0F0F0F0F0FL));
     long letters = ((nibbles + 0x0606060606060606L) >>> 4) & 0x0101010101010101L;
-    long digits = nibbles + Digits.ASCII_ZEROS + letters * (Templates.getLetterA(variableKind) - '0' - 10);
+    long digits =
+        nibbles + Digits.ASCII_ZEROS + letters * (Templates.getLetterA(variableKind) - '0' - 10);
     return digits >>> (Byte.SIZE * (Long.BYTES - digitCount));
   }
 }

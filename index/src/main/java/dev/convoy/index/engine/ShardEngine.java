@@ -43,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  * A shard's history and search index: immutable segment files followed by a memory tail. The files
  * are mapped on first use, and unmapped again when the shard is idle.
  *
- * <p>Lock order: merge, flush, update, view cache, state. The state lock is held across I/O only to
- * load the shard. A snapshot of an unchanged shard takes no lock.
+ * <p>Lock order: column, merge, flush, update, view cache, state. The state lock is held across I/O
+ * only to load the shard. A snapshot of an unchanged shard takes no lock.
  */
 public final class ShardEngine implements ShardIndex, DocumentLookup {
   /** Under a millisecond of indexing, in the units of {@link #estimateIndexingCost}. */
@@ -62,6 +62,9 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   /** Visible so that a test can suspend a merge. */
   final Object mergeLock = new Object();
+
+  /** Searches wait here for omitted columns, and so not for the merges that follow their build. */
+  private final Object columnLock = new Object();
 
   private final Object flushLock = new Object();
 
@@ -309,7 +312,9 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     // A forced merge of a stream also reaches its empty write index.
     if (appliedEnd > 0) {
       omittedColumns.requireColumns();
-      rewriter.buildColumns();
+      synchronized (columnLock) {
+        rewriter.buildColumns();
+      }
     }
   }
 
