@@ -88,7 +88,7 @@ public final class EngineResources {
     loadedShards = new LoadedShardLimiter(loadedSegmentBytes);
     segmentWriter = new SegmentWriter(segmentWriterBytes, isActive);
     mergeSelector =
-        new MergeSelector(Math.min(maxMergedValueCount, segmentWriter.getMaxValueCount()));
+        new MergeSelector(Math.min(maxMergedValueCount, segmentWriter.getMaxRewrittenValueCount()));
     // A value takes two or more bytes of a large source, and so four of a tail's estimate.
     maxTailBytes = Math.min(MAX_TAIL_BYTES, 4L * segmentWriter.getMaxValueCount());
     maxTailColumnBytes = Math.max(segmentWriterBytes, 2 * maxTailBytes);

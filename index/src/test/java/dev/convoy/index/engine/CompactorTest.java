@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,32 @@ class CompactorTest {
       secondTask.get();
 
       assertThat(hasOverlapped).isEqualTo(expectsOverlap);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void flushPassesALargeCompactionAndOneThatWaitsForIt() throws Exception {
+    try (ShardEngine first = createShard("first", 1_000_000, false);
+        ShardEngine second = createShard("second", 1_000_000, false)) {
+      var firstRow = new CompletableFuture<Void>();
+      var released = new CompletableFuture<Void>();
+      FutureTask<Void> firstTask = createTask(first, "first", firstRow, released);
+      FutureTask<Void> secondTask =
+          createTask(second, "second", new CompletableFuture<>(), released);
+      Thread.ofPlatform().start(firstTask);
+      firstRow.get();
+      Thread secondThread = Thread.ofPlatform().start(secondTask);
+      await().forever().until(() -> secondThread.getState() == Thread.State.WAITING);
+      var flush = new FutureTask<>(() -> createShard("third", 10, false));
+      Thread.ofPlatform().start(flush);
+      try (ShardEngine third = flush.get()) {
+        assertThat(third.getFlushedEnd()).isPositive();
+      } finally {
+        released.complete(null);
+      }
+      firstTask.get();
+      secondTask.get();
     }
   }
 

@@ -43,6 +43,9 @@ public final class NodeExecutors implements Closeable {
   /** Flushes and file removal, which must not queue behind a long merge. */
   public final ExecutorService flushers;
 
+  /** The short steps that replace a copy, which must not queue behind a backlog of flushes. */
+  public final ExecutorService rebuilders;
+
   public final ExecutorService mergers;
   public final ExecutorService compactors;
 
@@ -60,6 +63,7 @@ public final class NodeExecutors implements Closeable {
     shardWorkers = createFixedPool("shard-worker", Math.max(2, CORE_COUNT));
     idCheckers = createFixedPool("id-check", Math.max(2, CORE_COUNT));
     flushers = createFixedPool("shard-flush", Math.max(2, CORE_COUNT / 4));
+    rebuilders = createFixedPool("shard-rebuild", Math.max(2, CORE_COUNT / 4));
     mergers = createFixedPool("shard-merge", Math.max(2, CORE_COUNT / 8));
     compactors = createFixedPool("shard-compact", Math.max(1, CORE_COUNT / 2));
     requestWorkers = createFixedPool("request-worker", Math.max(2, CORE_COUNT));

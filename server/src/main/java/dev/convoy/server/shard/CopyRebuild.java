@@ -138,7 +138,8 @@ final class CopyRebuild implements RebuildHost {
   @Override
   public void stageStoredCommit(Callback<StagedCommit> callback) {
     if (isSharedPrefixStaged) {
-      deliverResult(runAsync(context.flushers, () -> openStagedCommit(salvageDirectory)), callback);
+      deliverResult(
+          runAsync(context.rebuilders, () -> openStagedCommit(salvageDirectory)), callback);
     } else {
       stageDownload(false, callback);
     }
@@ -217,7 +218,7 @@ final class CopyRebuild implements RebuildHost {
   public void readReplacedMarks(Callback<HighWaterMarks> callback) {
     deliverResult(
         runAsync(
-            context.flushers,
+            context.rebuilders,
             () -> {
               try {
                 return previous.getIndex().getLineage().getMarks();
@@ -233,7 +234,7 @@ final class CopyRebuild implements RebuildHost {
   public void install(Callback<CopyHost> callback) {
     Path source = stagingDirectory;
     deliverResult(
-        runAsync(context.flushers, () -> moveIntoPlace(source)), this::publishCopy, callback);
+        runAsync(context.rebuilders, () -> moveIntoPlace(source)), this::publishCopy, callback);
   }
 
   @Override
@@ -253,7 +254,7 @@ final class CopyRebuild implements RebuildHost {
                 LOGGER.warn("could not delete {}", salvageDirectory, failure);
               }
             },
-            context.flushers);
+            context.rebuilders);
   }
 
   private boolean hasStoredCommit() {
@@ -266,7 +267,7 @@ final class CopyRebuild implements RebuildHost {
     stagingDirectory = directory;
     CompletableFuture<?> files =
         !hasStoredCommit()
-            ? runAsync(context.flushers, () -> stageLinks(directory, List.of()))
+            ? runAsync(context.rebuilders, () -> stageLinks(directory, List.of()))
             : callStore(store -> store.download(shardId, directory));
     deliverResult(
         files
@@ -276,7 +277,7 @@ final class CopyRebuild implements RebuildHost {
                     allowsPrefix && DamagedObjectException.isProvenCauseOf(failure)
                         ? runAsync(context.mergers, () -> retainIntactPrefix(directory))
                         : CompletableFuture.failedFuture(failure))
-            .thenCompose(_ -> runAsync(context.flushers, () -> openStagedCommit(directory))),
+            .thenCompose(_ -> runAsync(context.rebuilders, () -> openStagedCommit(directory))),
         callback);
   }
 

@@ -35,6 +35,7 @@ final class ShardContext {
   final ExecutorService workers;
   final ExecutorService idCheckers;
   final ExecutorService flushers;
+  final ExecutorService rebuilders;
   final ExecutorService mergers;
   final ExecutorService compactors;
   final MemoryAccounting memory;
@@ -92,6 +93,7 @@ final class ShardContext {
     workers = executors.shardWorkers;
     idCheckers = executors.idCheckers;
     flushers = executors.flushers;
+    rebuilders = executors.rebuilders;
     mergers = executors.mergers;
     compactors = executors.compactors;
     memory = new MemoryAccounting(budgets);

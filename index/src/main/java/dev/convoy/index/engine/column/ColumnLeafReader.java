@@ -162,7 +162,7 @@ public final class ColumnLeafReader extends LeafReader {
   /** Opening a column verifies its checksums. */
   @Override
   public void checkIntegrity() {
-    columns.listFields().forEach(columns::findColumn);
+    columns.preloadColumns();
   }
 
   @Override

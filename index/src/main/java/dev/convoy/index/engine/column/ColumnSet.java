@@ -56,6 +56,11 @@ public interface ColumnSet {
 
   @Nullable Column findColumn(String field);
 
+  /** Opens every column, which the first search of each would otherwise do. */
+  default void preloadColumns() {
+    listFields().forEach(this::findColumn);
+  }
+
   /** Returns a small object that identifies these columns, or null if they are short-lived. */
   default @Nullable Object getCacheKey() {
     return null;

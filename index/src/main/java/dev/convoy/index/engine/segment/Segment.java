@@ -244,9 +244,13 @@ public final class Segment implements ColumnSet {
     return seqNos;
   }
 
-  /** Verifies and opens every column, which the first search of each would otherwise do. */
+  @Override
   public void preloadColumns() {
-    columns.keySet().forEach(this::findColumn);
+    columns.forEach(
+        (field, column) -> {
+          input.preloadRange(column.start, column.end);
+          var _ = column.openColumn(field, input);
+        });
   }
 
   public SegmentContent readContent() {
@@ -310,7 +314,6 @@ public final class Segment implements ColumnSet {
     Column openColumn(String field, SegmentInput input) {
       Column result = column;
       if (result == null) {
-        input.preloadChecksums(start, end);
         result = ColumnFormat.readColumn(field, input, new ByteReader(metadata));
         column = result;
       }

@@ -11,6 +11,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.Capability;
 import dev.convoy.storage.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,16 +36,28 @@ public final class SegmentWriter {
   private final int maxValueCount;
   private final Semaphore valuePermits;
 
+  /**
+   * Taken before {@link #valuePermits} by merges and compactions. A compaction runs for minutes,
+   * and neither it nor a rewrite that waits for it may hold up the flushes.
+   */
+  private final Semaphore rewritePermits;
+
   /** Concurrent calls of {@link #writeSegment} hold at most {@code heapBytes} together. */
   public SegmentWriter(long heapBytes, Predicate<Capability> isActive) {
     this.isActive = isActive;
     maxValueCount = Math.clamp(heapBytes / HEAP_BYTES_PER_VALUE, 1 << 19, 30_000_000);
     valuePermits = new Semaphore(maxValueCount, true);
+    rewritePermits = new Semaphore(getMaxRewrittenValueCount(), true);
   }
 
   /** Returns the number of values in the largest column that fits the heap budget. */
   public int getMaxValueCount() {
     return maxValueCount;
+  }
+
+  /** The same for a merge or a compaction, which leaves a quarter of the budget to flushes. */
+  public int getMaxRewrittenValueCount() {
+    return maxValueCount / 4 * 3;
   }
 
   /** Selects the documents that operations below {@code end} replaced or deleted. */
@@ -60,10 +73,9 @@ public final class SegmentWriter {
     long end = sources.getLast().history().end();
     Path path = directory.resolve(firstSeqNo + "-" + end + SegmentName.TEMPORARY_SUFFIX);
     var createdPaths = new ArrayList<>(List.of(path));
-    int permitCount =
-        Math.min(maxValueCount, sources.stream().mapToInt(SegmentWriter::findMaxValueCount).sum());
-    valuePermits.acquireUninterruptibly(permitCount);
-    try (var output = new SegmentOutput(path)) {
+    long valueCount = sources.stream().mapToLong(SegmentWriter::findMaxValueCount).sum();
+    try (var _ = acquirePermits(valueCount, sources.size() > 1 || purge != null);
+        var output = new SegmentOutput(path, isActive.test(Capability.SEARCH_INDEXES))) {
       var metadata = new ByteWriter(1024);
       metadata.writeShardId(shardId);
       metadata.writeVarLong(
@@ -91,8 +103,6 @@ public final class SegmentWriter {
     } catch (IOException | RuntimeException failure) {
       IOUtils.deleteFilesIgnoringExceptions(createdPaths);
       throw failure;
-    } finally {
-      valuePermits.release(permitCount);
     }
   }
 
@@ -107,16 +117,25 @@ public final class SegmentWriter {
   public int writeSealedFile(
       Path path, Supplier<SealedContent> content, long valueCount, long blockSourceBytes)
       throws IOException {
-    // The largest rows exclude each other, but leave room for flushes.
-    long rowPermitCount = Math.min(maxValueCount / 4 * 3L, blockSourceBytes);
-    int permitCount = (int) Math.min(maxValueCount, Math.max(valueCount, rowPermitCount));
-    valuePermits.acquireUninterruptibly(permitCount);
-    try {
+    long rowValueCount = Math.min(getMaxRewrittenValueCount(), blockSourceBytes);
+    try (var _ = acquirePermits(Math.max(valueCount, rowValueCount), /* isRewrite= */ true)) {
       return SealedSegmentWriter.writeFile(
           path, content.get(), isActive.test(Capability.SEARCH_INDEXES));
-    } finally {
-      valuePermits.release(permitCount);
     }
+  }
+
+  private Closeable acquirePermits(long valueCount, boolean isRewrite) {
+    int rewriteCount = isRewrite ? (int) Math.min(getMaxRewrittenValueCount(), valueCount) : 0;
+    int permitCount = (int) Math.min(maxValueCount, valueCount);
+    // A fair semaphore would queue a request for no permit too.
+    if (isRewrite) {
+      rewritePermits.acquireUninterruptibly(rewriteCount);
+    }
+    valuePermits.acquireUninterruptibly(permitCount);
+    return () -> {
+      valuePermits.release(permitCount);
+      rewritePermits.release(rewriteCount);
+    };
   }
 
   private static int findMaxValueCount(SegmentContent source) {

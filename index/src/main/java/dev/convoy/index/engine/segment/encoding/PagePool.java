@@ -2,15 +2,10 @@ package dev.convoy.index.engine.segment.encoding;
 
 import static dev.convoy.index.engine.segment.encoding.SegmentOutput.PAGE_BYTES;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.management.ManagementFactory;
@@ -40,16 +35,11 @@ public final class PagePool {
   private static final long DEFAULT_CAPACITY_BYTES = 64 << 20;
   private static final long SLAB_BYTES = 8 << 20;
   private static final long HUGE_PAGE_BYTES = 2 << 20;
-  private static final int MADV_HUGEPAGE = 14;
 
   private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final ValueLayout.OfLong LITTLE_ENDIAN_LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
-  private static final MethodHandle ALIGNED_ALLOC =
-      findFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
-  private static final MethodHandle MADVISE =
-      findFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
   private static final Object LOCK = new Object();
 
@@ -238,26 +228,15 @@ public final class PagePool {
 
   /** If the system has no memory at an address that fits an entry, the pool stops growing. */
   private static boolean tryAllocateSlab() {
-    try {
-      long start = (long) ALIGNED_ALLOC.invokeExact(HUGE_PAGE_BYTES, SLAB_BYTES);
-      if (start == 0 || (start + SLAB_BYTES) >>> (Integer.SIZE + PAGE_SHIFT) != 0) {
-        maxFrameCount = usedFrameCount;
-        return false;
-      }
-      MADVISE.invokeExact(start, SLAB_BYTES, MADV_HUGEPAGE);
-      for (long address = start; address < start + SLAB_BYTES; address += PAGE_BYTES) {
-        FREE_ADDRESSES.add(address);
-      }
-      return true;
-    } catch (RuntimeException | Error unchecked) {
-      throw unchecked;
-    } catch (Throwable checked) {
-      throw new LinkageError("a native function threw a checked exception", checked);
+    long start = NativeMemory.allocateAligned(HUGE_PAGE_BYTES, SLAB_BYTES);
+    if (start == 0 || (start + SLAB_BYTES) >>> (Integer.SIZE + PAGE_SHIFT) != 0) {
+      maxFrameCount = usedFrameCount;
+      return false;
     }
-  }
-
-  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    NativeMemory.adviseRange(start, SLAB_BYTES, NativeMemory.ADVICE_HUGE_PAGES);
+    for (long address = start; address < start + SLAB_BYTES; address += PAGE_BYTES) {
+      FREE_ADDRESSES.add(address);
+    }
+    return true;
   }
 }

@@ -25,10 +25,13 @@ import org.apache.lucene.util.BitUtil;
  *
  * <p>The kernel may fill a mapped page from the disk again at any time, so every byte that leaves
  * this class comes from a copy whose checksum was verified. Pages are copied to the {@link
- * PagePool} while it has room. Beyond that, a page is too large to copy for one integer. Its
- * verification then yields the checksums of its blocks, and a read copies and verifies one block.
- * {@link VerifiedCache} keeps both. A page whose blocks have cost more than its own copy would
- * replaces the oldest page of the pool.
+ * PagePool} while it has room. Beyond that, a page is too large to copy for one integer. A read
+ * then copies and verifies one block, which {@link VerifiedCache} keeps. In the first version, the
+ * checksums of the blocks come from a verification of their page, and are cached too. A page whose
+ * blocks have cost more than its own copy would replaces the oldest page of the pool.
+ *
+ * <p>A page fault reads only its own memory page, because the device's read-ahead can be megabytes.
+ * Reads of more are announced to the kernel.
  *
  * <p>A bad sector or a truncated file raises SIGBUS in a mapped read. The JVM turns that into an
  * {@link InternalError}, which it can deliver after the read has returned.
@@ -47,6 +50,12 @@ public final class SegmentInput implements Closeable {
 
   private static final int ADMISSION_COST = BLOCKS_PER_PAGE * BLOCK_LOAD_COST;
 
+  /** After this many loads of adjacent blocks, the rest of their page is likely to follow. */
+  private static final int MIN_SCAN_BLOCK_COUNT = 6;
+
+  private static final int MAX_SCAN_STEP_BLOCKS = 8;
+  private static final int SCAN_PART_BYTES = 16 * PAGE_BYTES;
+
   private static final byte[] NO_BLOCK = new byte[0];
   private static final AtomicLong NEXT_ID = new AtomicLong();
 
@@ -56,12 +65,23 @@ public final class SegmentInput implements Closeable {
   private final Path path;
   private final Arena arena;
   private final ByteBuffer mapping;
+  private final long address;
   private final int bodyLength;
+
+  /** The length of the body without the checksums of its blocks. */
+  private final int dataLength;
+
   private final int[] pageChecksums;
   private final PagePool.PageTable pooledPages;
 
   /** By page, the cost of its reads since it was last pooled. A race only loses an increment. */
   private final short[] missCosts;
+
+  /**
+   * By page, the number of adjacent blocks that were last loaded, times 256, plus the last one's
+   * index in the page. A race only changes the read-ahead.
+   */
+  private final short[] blockRuns;
 
   /** Makes nearby reads faster than {@link #getLong}. Not thread-safe. */
   final class Cursor {
@@ -115,11 +135,11 @@ public final class SegmentInput implements Closeable {
 
     /**
      * Returns the index of {@code offset} in {@link #getBytes}. Reads further ahead in a scan.
-     * Bytes after the body have no defined value.
+     * Bytes after the data have no defined value.
      */
     int loadRange(int offset, int length) {
       if (offset < start || offset > end - length) {
-        checkFormat(offset >= 0 && offset <= bodyLength, "an offset is outside the file");
+        checkFormat(offset >= 0 && offset <= dataLength, "an offset is outside the file");
         int newStart = offset & -BLOCK_BYTES;
         int readAheadBytes =
             offset >= start && offset <= end + BLOCK_BYTES
@@ -131,7 +151,7 @@ public final class SegmentInput implements Closeable {
           bytes = new byte[byteCount];
         }
         end = start;
-        for (int next = newStart; next < Math.min(bodyLength, newStart + byteCount); ) {
+        for (int next = newStart; next < Math.min(dataLength, newStart + byteCount); ) {
           readBlock(next >>> BLOCK_SHIFT, bytes, next - newStart);
           next += BLOCK_BYTES;
         }
@@ -158,16 +178,23 @@ public final class SegmentInput implements Closeable {
       long size = channel.size();
       checkFormat(size >= FOOTER_BYTES && size <= Integer.MAX_VALUE, "invalid length " + size);
       MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
-      // A page fault would read the device's whole readahead window, which can be megabytes.
+      address = memory.address();
+      NativeMemory.adviseRange(address, size, NativeMemory.ADVICE_RANDOM);
       memory.asSlice(Math.max(0, size - TYPICAL_TRAILER_BYTES)).load();
       mapping = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
       bodyLength = locateTrailer();
       ByteBuffer trailer = ByteBuffer.wrap(readTrailer()).order(ByteOrder.LITTLE_ENDIAN);
       int footerOffset = trailer.limit() - FOOTER_BYTES;
-      SegmentOutput.READABLE_VERSIONS.checkVersion(trailer.getInt(footerOffset + Integer.BYTES));
+      int version = trailer.getInt(footerOffset + Integer.BYTES);
+      SegmentOutput.READABLE_VERSIONS.checkVersion(version);
+      dataLength =
+          version == SegmentOutput.FIRST_VERSION
+              ? bodyLength
+              : bodyLength - Integer.BYTES * Math.ceilDiv(bodyLength, BLOCK_BYTES + Integer.BYTES);
       pageChecksums = new int[Math.ceilDiv(bodyLength, PAGE_BYTES)];
       pooledPages = new PagePool.PageTable(pageChecksums.length, path);
       missCosts = new short[pageChecksums.length];
+      blockRuns = new short[pageChecksums.length];
       trailer.position(footerOffset - pageChecksums.length * Integer.BYTES);
       trailer.asIntBuffer().get(pageChecksums);
     } catch (IOException | RuntimeException failure) {
@@ -189,7 +216,7 @@ public final class SegmentInput implements Closeable {
         trailer, 0, trailer.length - FOOTER_BYTES - pageChecksums.length * Integer.BYTES);
   }
 
-  /** Returns the little-endian integer at {@code offset}. Bytes after the body count as 0. */
+  /** Returns the little-endian integer at {@code offset}. Bytes after the data count as 0. */
   public long getLong(int offset) {
     return openCursor().getLong(offset);
   }
@@ -199,7 +226,7 @@ public final class SegmentInput implements Closeable {
   }
 
   public byte[] copyRange(int from, int to) {
-    checkFormat(from >= 0 && from <= to && to <= bodyLength, "a range is outside the file");
+    checkFormat(from >= 0 && from <= to && to <= dataLength, "a range is outside the file");
     byte[] bytes = new byte[to - from];
     for (int offset = from; offset < to; ) {
       int length = Math.min(PAGE_BYTES - (offset & PAGE_MASK), to - offset);
@@ -211,25 +238,49 @@ public final class SegmentInput implements Closeable {
     return bytes;
   }
 
-  /** Verifies the pages of a range that are not pooled and have no cached block checksums. */
-  public void preloadChecksums(int from, int to) {
+  /** Loads the pages of a range into the pool while that has free frames. */
+  public void preloadRange(int from, int to) {
     for (int page = from / PAGE_BYTES; page < Math.ceilDiv(to, PAGE_BYTES); page++) {
-      if (!tryPoolPage(page, 0)) {
-        var _ = getBlockChecksums(page);
-      }
+      var _ = PagePool.hasFreeFrame() && tryPoolPage(page, 0);
     }
   }
 
-  /** Reads the whole file without the caches, and passes its verified parts on in order. */
+  /**
+   * Reads the whole file without the caches, and passes its verified parts on in order. What this
+   * brings into the page cache is the first to leave it.
+   */
   public void readAllBytes(Consumer<byte[]> consumer) {
-    for (int page = 0; page < pageChecksums.length; page++) {
-      int start = page * PAGE_BYTES;
-      byte[] bytes = new byte[Math.min(PAGE_BYTES, bodyLength - start)];
-      copyUnverified(start, bytes, 0, bytes.length);
-      checkPage(page, computeChecksum(bytes, 0, bytes.length) == pageChecksums[page]);
-      consumer.accept(bytes);
+    boolean isNextCached = prefetchPart(0);
+    for (long part = 0; part < bodyLength; part += SCAN_PART_BYTES) {
+      boolean wasCached = isNextCached;
+      int end = (int) Math.min(bodyLength, part + SCAN_PART_BYTES);
+      isNextCached = end == bodyLength || prefetchPart(end);
+      for (int start = (int) part, length; start < end; start += length) {
+        length = Math.min(PAGE_BYTES, end - start);
+        byte[] bytes = new byte[length];
+        copyUnverified(start, bytes, 0, length);
+        int page = start / PAGE_BYTES;
+        checkPage(page, computeChecksum(bytes, 0, length) == pageChecksums[page]);
+        consumer.accept(bytes);
+      }
+      if (!wasCached) {
+        adviseRange((int) part, SCAN_PART_BYTES, NativeMemory.ADVICE_COLD);
+      }
     }
     consumer.accept(readTrailer());
+  }
+
+  /** Returns true if the page cache already has the part. */
+  private boolean prefetchPart(int start) {
+    int length = Math.min(SCAN_PART_BYTES, bodyLength - start);
+    if (MemorySegment.ofBuffer(mapping).asSlice(start, length).isLoaded()) {
+      return true;
+    }
+    // The kernel limits each call to the device's read-ahead, which can be 128 KiB.
+    for (int offset = 0; offset < length; offset += 2 * PAGE_BYTES) {
+      adviseRange(start + offset, 2 * PAGE_BYTES, NativeMemory.ADVICE_WILL_NEED);
+    }
+    return false;
   }
 
   @Override
@@ -309,9 +360,10 @@ public final class SegmentInput implements Closeable {
     int length = Math.min(PAGE_BYTES, bodyLength - page * PAGE_BYTES);
     ByteBuffer copy = frame.asByteBuffer().limit(length);
     try {
+      adviseRange(page * PAGE_BYTES, length, NativeMemory.ADVICE_WILL_NEED);
       copy.put(0, mapping, page * PAGE_BYTES, length);
-      frame.asSlice(length).fill((byte) 0);
       checkPage(page, SegmentOutput.computeChecksum(copy) == pageChecksums[page]);
+      frame.asSlice(Math.clamp(dataLength - page * PAGE_BYTES, 0, length)).fill((byte) 0);
     } catch (InternalError fault) {
       throw createReadFailure(path, fault);
     }
@@ -328,7 +380,7 @@ public final class SegmentInput implements Closeable {
   private long readSplitLong(byte[] block, int offset) {
     int length = BLOCK_BYTES - (offset & (BLOCK_BYTES - 1));
     long low = (long) BitUtil.VH_LE_LONG.get(block, LAST_LONG_OFFSET);
-    long high = offset + length < bodyLength ? getLong(offset + length) : 0;
+    long high = offset + length < dataLength ? getLong(offset + length) : 0;
     return low >>> (Long.SIZE - length * Byte.SIZE) | high << (length * Byte.SIZE);
   }
 
@@ -343,7 +395,7 @@ public final class SegmentInput implements Closeable {
   }
 
   private byte[] loadBlock(int index) {
-    checkFormat(index < Math.ceilDiv(bodyLength, BLOCK_BYTES), "an offset is outside the file");
+    checkFormat(index < Math.ceilDiv(dataLength, BLOCK_BYTES), "an offset is outside the file");
     byte[] block = new byte[BLOCK_BYTES];
     readBlock(index, block, 0);
     VerifiedCache.BLOCKS.putValue(firstKey + index, block);
@@ -352,16 +404,47 @@ public final class SegmentInput implements Closeable {
 
   private void readBlock(int index, byte[] target, int targetOffset) {
     int page = index / BLOCKS_PER_PAGE;
-    int length = Math.min(BLOCK_BYTES, bodyLength - index * BLOCK_BYTES);
+    int length = Math.min(BLOCK_BYTES, dataLength - index * BLOCK_BYTES);
     if (tryPoolPage(page, BLOCK_LOAD_COST)
         && tryCopyPooledBytes(index * BLOCK_BYTES, target, targetOffset, length)) {
       return;
     }
-    int expected =
-        (int)
-            BitUtil.VH_LE_INT.get(getBlockChecksums(page), index % BLOCKS_PER_PAGE * Integer.BYTES);
+    readAheadOfScan(page, index % BLOCKS_PER_PAGE);
+    int expected = readBlockChecksum(index);
     copyUnverified(index * BLOCK_BYTES, target, targetOffset, length);
     checkPage(page, computeChecksum(target, targetOffset, length) == expected);
+  }
+
+  /** A scan can go in either direction, and many can be interleaved. */
+  private void readAheadOfScan(int page, int indexInPage) {
+    int run = blockRuns[page];
+    int distance = Math.abs((run & 0xFF) - indexInPage);
+    if (distance > 0) {
+      int count =
+          distance > MAX_SCAN_STEP_BLOCKS ? 1 : Math.min(BLOCKS_PER_PAGE, (run >>> Byte.SIZE) + 1);
+      blockRuns[page] = (short) (count << Byte.SIZE | indexInPage);
+      if (count == MIN_SCAN_BLOCK_COUNT) {
+        adviseRange(page * PAGE_BYTES, PAGE_BYTES, NativeMemory.ADVICE_WILL_NEED);
+      }
+    }
+  }
+
+  private void adviseRange(int offset, int maxLength, int advice) {
+    NativeMemory.adviseRange(
+        address + offset, Math.clamp(bodyLength - offset, 0, maxLength), advice);
+  }
+
+  /** A damaged checksum needs no check of its own, because its block then fails. */
+  private int readBlockChecksum(int index) {
+    if (dataLength == bodyLength) {
+      byte[] checksums = getBlockChecksums(index / BLOCKS_PER_PAGE);
+      return (int) BitUtil.VH_LE_INT.get(checksums, index % BLOCKS_PER_PAGE * Integer.BYTES);
+    }
+    try {
+      return mapping.getInt(dataLength + index * Integer.BYTES) ^ index;
+    } catch (InternalError fault) {
+      throw createReadFailure(path, fault);
+    }
   }
 
   private byte[] getBlockChecksums(int page) {
@@ -372,6 +455,7 @@ public final class SegmentInput implements Closeable {
     ByteBuffer checksums =
         ByteBuffer.allocate(BLOCKS_PER_PAGE * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     int start = page * PAGE_BYTES;
+    adviseRange(start, PAGE_BYTES, NativeMemory.ADVICE_WILL_NEED);
     int actual =
         scanBlocks(
             start,
@@ -404,7 +488,7 @@ public final class SegmentInput implements Closeable {
     }
   }
 
-  private static int computeChecksum(byte[] bytes, int offset, int length) {
+  static int computeChecksum(byte[] bytes, int offset, int length) {
     var checksum = new CRC32C();
     checksum.update(bytes, offset, length);
     return (int) checksum.getValue();

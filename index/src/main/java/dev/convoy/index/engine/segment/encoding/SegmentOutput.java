@@ -1,6 +1,9 @@
 package dev.convoy.index.engine.segment.encoding;
 
+import static dev.convoy.index.engine.segment.encoding.SegmentInput.BLOCK_BYTES;
+
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.storage.DurableFiles;
 import java.io.Closeable;
@@ -12,6 +15,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a checksummed file, which {@link SegmentInput} reads.
@@ -21,8 +25,13 @@ import org.apache.lucene.util.IntsRefBuilder;
  */
 public final class SegmentOutput implements Closeable {
   static final int MAGIC = 0x47535643;
-  static final int VERSION = 4;
-  static final VersionRange READABLE_VERSIONS = new VersionRange("a segment file", 4, VERSION);
+  static final int FIRST_VERSION = 4;
+
+  /** Its body ends with the checksum of each block of the data before. */
+  static final int VERSION = 5;
+
+  static final VersionRange READABLE_VERSIONS =
+      new VersionRange("a segment file", FIRST_VERSION, VERSION);
   static final int PAGE_BYTES = 1 << 16;
   static final int FOOTER_BYTES = 4 * Integer.BYTES;
 
@@ -37,10 +46,18 @@ public final class SegmentOutput implements Closeable {
   private final FileChannel channel;
   private final byte[] buffer = new byte[BUFFER_BYTES + MAX_RESERVED_BYTES];
   private final IntsRefBuilder pageChecksums = new IntsRefBuilder();
+  private final int version;
+
+  /** Null in the first version, and once the data has ended. */
+  private @Nullable IntsRefBuilder blockChecksums;
+
   private int bufferedCount;
   private int writtenCount;
 
-  public SegmentOutput(Path path) throws IOException {
+  /** {@code hasBlockChecksums} requires {@link Capability#SEARCH_INDEXES}. */
+  public SegmentOutput(Path path, boolean hasBlockChecksums) throws IOException {
+    version = hasBlockChecksums ? VERSION : FIRST_VERSION;
+    blockChecksums = hasBlockChecksums ? new IntsRefBuilder() : null;
     channel = DurableFiles.openForOverwrite(path);
   }
 
@@ -87,6 +104,15 @@ public final class SegmentOutput implements Closeable {
 
   /** Completes and fsyncs the file. Returns a checksum that depends on all of its bytes. */
   public int finishFile(ByteWriter metadata) throws IOException {
+    IntsRefBuilder table = blockChecksums;
+    if (table != null) {
+      addBlockChecksums(bufferedCount);
+      blockChecksums = null;
+      for (int block = 0; block < table.length(); block++) {
+        // The index makes an intact block at a wrong offset fail the check.
+        writeInt(table.intAt(block) ^ block);
+      }
+    }
     writePages(bufferedCount);
     int length = metadata.length() + pageChecksums.length() * Integer.BYTES + FOOTER_BYTES;
     ByteBuffer trailer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
@@ -94,7 +120,7 @@ public final class SegmentOutput implements Closeable {
     for (int page = 0; page < pageChecksums.length(); page++) {
       trailer.putInt(pageChecksums.intAt(page));
     }
-    trailer.putInt(writtenCount).putInt(VERSION).putInt(MAGIC);
+    trailer.putInt(writtenCount).putInt(version).putInt(MAGIC);
     int checksum = computeChecksum(trailer.slice(0, trailer.position()));
     DurableFiles.writeAndSync(channel, trailer.putInt(checksum).flip(), writtenCount);
     return checksum;
@@ -105,7 +131,15 @@ public final class SegmentOutput implements Closeable {
     channel.close();
   }
 
+  private void addBlockChecksums(int count) {
+    for (int offset = 0; blockChecksums != null && offset < count; offset += BLOCK_BYTES) {
+      blockChecksums.append(
+          SegmentInput.computeChecksum(buffer, offset, Math.min(BLOCK_BYTES, count - offset)));
+    }
+  }
+
   private void writePages(int count) throws IOException {
+    addBlockChecksums(count);
     for (int offset = 0; offset < count; offset += PAGE_BYTES) {
       pageChecksums.append(
           computeChecksum(ByteBuffer.wrap(buffer, offset, Math.min(PAGE_BYTES, count - offset))));

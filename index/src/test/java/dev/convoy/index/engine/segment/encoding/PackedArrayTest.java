@@ -114,7 +114,7 @@ class PackedArrayTest {
 
   private int verifyArray(long[] values, Consumer<PackedArray> assertions) throws IOException {
     Path file = directory.resolve("array");
-    try (var output = new SegmentOutput(file)) {
+    try (var output = new SegmentOutput(file, true)) {
       var metadata = new ByteWriter(16);
       PackedArray.writeNumbers(values, values.length, new long[values.length], output, metadata);
       output.finishFile(metadata);

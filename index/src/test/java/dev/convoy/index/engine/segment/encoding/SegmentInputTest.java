@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +19,15 @@ import org.apache.lucene.util.BitUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class SegmentInputTest {
+  @Parameter boolean hasBlockChecksums;
   private final SplittableRandom random = new SplittableRandom(1);
   @TempDir Path directory;
 
@@ -31,7 +37,7 @@ class SegmentInputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 1023, 1024, 1027, 65_536, 65_539, 140_000})
+  @ValueSource(ints = {1, 1023, 1024, 1027, 65_536, 65_539, 140_000, 262_000})
   void readsEveryOffsetAcrossBlocksAndPages(int bodyLength) throws IOException {
     for (int frameCount : new int[] {0, 1, 8}) {
       PagePool.configurePool((long) frameCount * PAGE_BYTES);
@@ -73,6 +79,34 @@ class SegmentInputTest {
           .isInstanceOf(CorruptDataException.class);
       assertThatThrownBy(() -> input.copyRange(0, 10_000)).isInstanceOf(CorruptDataException.class);
     }
+  }
+
+  @Test
+  void anyFlippedBitOfTheBodyFailsOneReadAndTheScrub() throws IOException {
+    PagePool.configurePool(0);
+    writeFile(3_000);
+    byte[] intact = Files.readAllBytes(getPath());
+    for (int offset = 2_990; offset < (hasBlockChecksums ? 3_012 : 3_000); offset++) {
+      byte[] damaged = intact.clone();
+      damaged[offset] ^= 4;
+      Files.write(getPath(), damaged);
+      try (var input = new SegmentInput(getPath())) {
+        assertThatThrownBy(() -> input.copyRange(0, 3_000))
+            .isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> input.readAllBytes(_ -> {}))
+            .isInstanceOf(CorruptDataException.class);
+      }
+    }
+  }
+
+  @Test
+  void scrubPassesOnEveryByteOfALargeFile() throws IOException {
+    writeFile(2_200_000);
+    var content = new ByteArrayOutputStream();
+    try (var input = new SegmentInput(getPath())) {
+      input.readAllBytes(content::writeBytes);
+    }
+    assertThat(Arrays.mismatch(content.toByteArray(), Files.readAllBytes(getPath()))).isEqualTo(-1);
   }
 
   @Test
@@ -145,7 +179,7 @@ class SegmentInputTest {
   private byte[] writeFile(int bodyLength) throws IOException {
     byte[] body = new byte[bodyLength];
     random.nextBytes(body);
-    try (var output = new SegmentOutput(getPath())) {
+    try (var output = new SegmentOutput(getPath(), hasBlockChecksums)) {
       output.writeBytes(body, 0, bodyLength);
       output.finishFile(new ByteWriter(16));
     }
