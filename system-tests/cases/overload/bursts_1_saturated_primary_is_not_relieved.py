@@ -1,6 +1,6 @@
-"""A primary that is saturated below twice the target rate never causes a rollover, although other nodes are idle.
+"""A primary that is saturated below the target rate never causes a rollover, although other nodes are idle.
 
-The primary of one stream shares a core with twelve busy loops, and the target rate is what it accepts.
+The primary of one stream shares a core with twelve busy loops, and the target rate is twice what it accepts.
 Expected: the stream gets a primary on another node, and holds every acknowledged event once. Linux only.
 """
 import os
@@ -38,7 +38,7 @@ def check_relief(cluster: Cluster) -> tuple[bool, str]:
         accepted_rate = observe_load(load, MEASURED_SECONDS, "saturated")["items"].get(201, 0) // MEASURED_SECONDS
         if not accepted_rate:
             raise RuntimeError(f"{primary} accepted no event")
-        set_target_rate(ports[0], accepted_rate)
+        set_target_rate(ports[0], 2 * accepted_rate)
         seconds = wait_until(lambda: bool(list_write_primaries(ports[0]) - {primary}), 60)
         observe_load(load, MEASURED_SECONDS, "afterwards")
         primaries = sorted(list_write_primaries(ports[0]))

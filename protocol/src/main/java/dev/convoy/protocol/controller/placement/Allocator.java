@@ -65,18 +65,17 @@ public final class Allocator {
           shard.addLeases(lease.toBuilder().clearRetainedFrom());
         }
       }
-      if (!RunningTime.isRolledOver(index)) {
-        inheritVoters(
-            topology,
-            transaction
-                .getReplicaSets()
-                .findLastShard(transaction.getState(), ReplicaSets.Id.of(index, number)),
-            shard,
-            voterCount);
-      }
-      if (shard.getVotersCount() > 0
-          || previous == null
-          || previous.getPlacementGroup() == index.getPlacementGroup()) {
+      ShardPlacement model =
+          RunningTime.isRolledOver(index)
+              ? null
+              : transaction
+                  .getReplicaSets()
+                  .findLastShard(transaction.getState(), ReplicaSets.Id.of(index, number));
+      inheritVoters(topology, model, shard, voterCount);
+      // A node of the stream's former group must not replace a voter: it would serve both sets.
+      if (previous == null
+          || previous.getPlacementGroup() == index.getPlacementGroup()
+          || (model != null && shard.getVotersCount() > 0 && model.getVotersCount() < voterCount)) {
         inheritVoters(topology, predecessor, shard, voterCount);
       }
       boolean isInherited = shard.getVotersCount() > 0;
@@ -150,7 +149,7 @@ public final class Allocator {
 
   /**
    * Returns the next primary of {@code shard}. All write shards of a replica set get the same one.
-   * A hash spreads the successors, because primary counts change only after a handover.
+   * A hash spreads equal successors, because primary counts change only after a handover.
    */
   static String selectSuccessor(
       Transaction transaction, ShardPlacementOrBuilder shard, List<String> candidates) {
@@ -163,6 +162,9 @@ public final class Allocator {
     String best = Collections.min(candidates, byPreference);
     List<String> equals =
         candidates.stream().filter(node -> byPreference.compare(node, best) == 0).sorted().toList();
+    if (takesWrites && index.getPlacementGroup() != 0) {
+      equals = transaction.getSamples().getNodeLoads().listStrongest(equals);
+    }
     long hash =
         takesWrites && index.getPlacementGroup() != 0
             ? new SplittableRandom(index.getPlacementGroup()).nextInt()

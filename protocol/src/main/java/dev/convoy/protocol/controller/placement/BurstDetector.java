@@ -33,6 +33,9 @@ final class BurstDetector {
    */
   private static final double MIN_BACKLOG_CAPACITY_FRACTION = 0.5;
 
+  /** A backlog below this part of the target rate outlasts a split, so the node is at fault. */
+  private static final double MAX_SATURATED_RATE_FRACTION = 0.6;
+
   /** A backlog in more groups, and in most of them, is general and relieves none. */
   private static final int MAX_UNRELATED_BACKLOGS = 2;
 
@@ -91,6 +94,7 @@ final class BurstDetector {
       return null;
     }
     var demand = new Demand(transaction, nodeLoads);
+    demand.listSaturatedPrimaries().forEach(nodeLoads::recordSaturation);
     Map<Integer, Double> capacities = new TreeMap<>();
     demand.groups.forEach(
         (number, group) -> {
@@ -151,8 +155,19 @@ final class BurstDetector {
       indices.forEach(this::addIndex);
     }
 
+    /** An episode of steal ends before a split has paid off, and a handover evades it. */
     private boolean hasOwnBacklog(String node) {
-      return !isBacklogGeneral && nodeLoads.hasBacklog(node);
+      return !isBacklogGeneral
+          && nodeLoads.hasBacklog(node)
+          && nodeLoads.getStolenShare(node) < SlowNodeDetector.MIN_STOLEN_SHARE;
+    }
+
+    List<String> listSaturatedPrimaries() {
+      return primaryRates.entrySet().stream()
+          .filter(primary -> hasOwnBacklog(primary.getKey()) && primary.getValue() > 0)
+          .filter(primary -> primary.getValue() < MAX_SATURATED_RATE_FRACTION * targetRate)
+          .map(Map.Entry::getKey)
+          .toList();
     }
 
     boolean isOverloaded(GroupDemand group) {

@@ -49,6 +49,9 @@ public final class ImpairmentDetector {
   /** An address is itself at fault if more nodes miss it, and more than a tenth of them. */
   private static final int MAX_UNRELATED_FAILURES = 2;
 
+  /** A node with this much steal delays every bulk that it coordinates. */
+  private static final double MIN_URGENT_STOLEN_SHARE = 0.35;
+
   private static final int ROUNDS_PER_SEED_PROBE = 5;
   private static final int MAX_SUSPECTED_ADDRESSES = 32;
 
@@ -111,7 +114,7 @@ public final class ImpairmentDetector {
         updateNode(
             transaction,
             node,
-            findSymptom(transaction.getState(), node, survey, failedLinks, faultyAddresses),
+            findSymptom(transaction, node, survey, failedLinks, faultyAddresses),
             survey);
       }
     }
@@ -252,11 +255,12 @@ public final class ImpairmentDetector {
    * take them.
    */
   private Impairment findSymptom(
-      ClusterState state,
+      Transaction transaction,
       NodeInfo node,
       ImpairmentSurvey survey,
       Map<String, Set<String>> failedLinks,
       Set<String> faultyAddresses) {
+    ClusterState state = transaction.getState();
     String address = node.getTransportAddress();
     if (isIsolated(address, failedLinks)) {
       return Impairment.ISOLATED;
@@ -273,8 +277,12 @@ public final class ImpairmentDetector {
             : Capability.SLOW_NODES.isActive(state.cluster())
                 ? slowNodes.findSymptom(node)
                 : Impairment.NONE;
+    boolean isUrgent =
+        NodeLoads.hasWrites(survey.getLoad())
+            || transaction.getSamples().getNodeLoads().getStolenShare(node.getName())
+                >= MIN_URGENT_STOLEN_SHARE;
     return node.getImpairment() != Impairment.NONE
-            || Impairments.admitsNode(state, symptom, NodeLoads.hasWrites(survey.getLoad()))
+            || Impairments.admitsNode(state, symptom, isUrgent)
         ? symptom
         : Impairment.NONE;
   }

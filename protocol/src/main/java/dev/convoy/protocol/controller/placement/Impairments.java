@@ -41,9 +41,9 @@ public final class Impairments {
   /**
    * Returns whether a further node may get {@code impairment}, since the others must take all
    * primaries. Steal and slow commits only lengthen the bulks' tail, so they leave room for worse.
-   * Steal on other nodes leaves room for that on write primaries.
+   * Steal that is not urgent leaves room for steal that is.
    */
-  static boolean admitsNode(ClusterState state, Impairment impairment, boolean takesWrites) {
+  static boolean admitsNode(ClusterState state, Impairment impairment, boolean isUrgent) {
     if (impairment == Impairment.NONE) {
       return true;
     }
@@ -51,8 +51,8 @@ public final class Impairments {
         state.nodes().values().stream()
             .filter(node -> node.getAlive() && node.getImpairment() != Impairment.NONE)
             .count();
-    if (impairment == Impairment.CPU_STEAL && !takesWrites) {
-      return 8 * (impairedCount + 1) <= countLiveDataNodes(state);
+    if (impairment == Impairment.CPU_STEAL && !isUrgent) {
+      return 5 * (impairedCount + 1) <= countLiveDataNodes(state);
     }
     return (impairment == Impairment.CPU_STEAL || impairment == Impairment.SLOW_COMMITS)
         ? 3 * (impairedCount + 1) <= countLiveDataNodes(state)

@@ -35,8 +35,25 @@ public final class NodeLoads {
   /** One shard is a serial log, so further cores do not raise what its primary takes. */
   private static final int MAX_USEFUL_CORES = 2;
 
+  /** Steal comes in episodes of about 30 s. An average over this many rounds shows the current. */
+  private static final int RECENT_STEAL_ROUNDS = 8;
+
+  /** One over this many shows how often a machine has them. */
+  private static final int TYPICAL_STEAL_ROUNDS = 180;
+
+  /** Steal stops a thread for milliseconds, so it delays writes more than a slower core does. */
+  private static final double STEAL_PENALTY = 2;
+
+  private static final double MIN_STEAL_FACTOR = 0.1;
+
+  /** The part of its power that a node keeps, and for how long, once it has proved to be weak. */
+  private static final double SATURATED_FACTOR = 0.5;
+
+  private static final int SATURATED_ROUNDS = 3_600;
+
   private final Map<String, History> histories = new HashMap<>();
   private double medianSpeed;
+  private double maxPower;
 
   private static final class History {
     final long sessionId;
@@ -44,6 +61,10 @@ public final class NodeLoads {
     int writeRounds;
     int backlogRounds;
     double utilization;
+    int stealRounds;
+    double recentStolenShare;
+    double typicalStolenShare;
+    int saturatedRounds;
     final double[] offeredRates = new double[MIN_BACKLOG_ROUNDS];
 
     History(long sessionId) {
@@ -57,6 +78,21 @@ public final class NodeLoads {
       utilization += ROUND_WEIGHT * (computeUtilization(load) - utilization);
       System.arraycopy(offeredRates, 0, offeredRates, 1, offeredRates.length - 1);
       offeredRates[0] = getOfferedRate(load);
+      saturatedRounds = Math.max(0, saturatedRounds - 1);
+      if (load.getMachineMillis() > 0) {
+        stealRounds = Math.min(TYPICAL_STEAL_ROUNDS, stealRounds + 1);
+        double share = (double) load.getStolenMillis() / (double) load.getMachineMillis();
+        recentStolenShare += (share - recentStolenShare) / RECENT_STEAL_ROUNDS;
+        typicalStolenShare +=
+            (share - typicalStolenShare) / Math.max(stealRounds, RECENT_STEAL_ROUNDS);
+      }
+    }
+
+    double computePower() {
+      return (double) load.getCoreCount()
+          * load.getProcessorSpeed()
+          * Math.max(MIN_STEAL_FACTOR, 1 - STEAL_PENALTY * typicalStolenShare)
+          * (saturatedRounds > 0 ? SATURATED_FACTOR : 1);
     }
   }
 
@@ -78,6 +114,24 @@ public final class NodeLoads {
             histories.values().stream()
                 .mapToDouble(history -> history.load.getProcessorSpeed())
                 .filter(speed -> speed > 0));
+    maxPower = histories.values().stream().mapToDouble(History::computePower).max().orElse(0);
+  }
+
+  /** Notes that {@code node} could not keep up with a rate that its peers take. */
+  void recordSaturation(String node) {
+    History history = histories.get(node);
+    if (history != null) {
+      history.saturatedRounds = SATURATED_ROUNDS;
+    }
+  }
+
+  /**
+   * Returns the recent part of all its processor time that the machine of {@code node} lost to its
+   * host. Unlike the part of the runnable time, it is about the same for idle and loaded machines.
+   */
+  double getStolenShare(String node) {
+    History history = histories.get(node);
+    return history == null ? 0 : history.recentStolenShare;
   }
 
   boolean isWarm(String node) {
@@ -125,18 +179,27 @@ public final class NodeLoads {
     return capacity < MIN_WEAK_RATIO ? capacity : 1;
   }
 
-  /** Returns whether one of {@code others} has clearly more or faster cores than {@code node}. */
+  /** Returns whether one of {@code others} has clearly more power than {@code node}. */
   boolean isOutperformed(String node, List<String> others) {
-    double power = getComputePower(node);
-    return power > 0
-        && others.stream().anyMatch(other -> power < MIN_WEAK_RATIO * getComputePower(other));
+    double power = getPower(node);
+    return power > 0 && others.stream().anyMatch(other -> power < MIN_WEAK_RATIO * getPower(other));
   }
 
-  private double getComputePower(String node) {
+  /** Returns those of {@code nodes} that none of the others outperforms. */
+  List<String> listStrongest(List<String> nodes) {
+    return nodes.stream().filter(node -> !isOutperformed(node, nodes)).toList();
+  }
+
+  /** Returns the part of the best node's power that {@code node} lacks, or a half if unknown. */
+  double getWeakness(String node) {
+    double power = getPower(node);
+    return power == 0 ? 0.5 : 1 - power / maxPower;
+  }
+
+  /** Returns the cores of {@code node} times their speed, less its steal, or 0 if unknown. */
+  double getPower(String node) {
     History history = histories.get(node);
-    return history == null
-        ? 0
-        : (double) history.load.getCoreCount() * history.load.getProcessorSpeed();
+    return history == null ? 0 : history.computePower();
   }
 
   static boolean hasWrites(NodeLoad load) {
@@ -166,8 +229,12 @@ public final class NodeLoads {
 
   /** Returns the lower median, or 0 without values. */
   static double findMedian(DoubleStream values) {
+    return findQuantile(values, 0.5);
+  }
+
+  static double findQuantile(DoubleStream values, double quantile) {
     double[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    return sorted.length == 0 ? 0 : sorted[(int) (quantile * (sorted.length - 1))];
   }
 
   static boolean showsBacklog(NodeLoad load) {

@@ -3,8 +3,10 @@ package dev.convoy.protocol.controller.placement;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.Streams;
+import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,11 +16,18 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Requests the handovers that give each replica set one primary, and each node its part of them.
+ * Requests the handovers that give each replica set one primary, on a strong node, and each node
+ * its part of them.
  */
 final class PrimaryBalancer {
   private static final int MAX_HANDOVERS_PER_ROUND = 500;
   private static final double TOLERATED_IMBALANCE = 0.1;
+
+  /** A primary hands over if it has less than this part of a backup's power. */
+  private static final double MIN_RELATIVE_POWER = 0.65;
+
+  /** Any node keeps up with a set below this part of the target rate. */
+  private static final double MIN_RELATIVE_SET_LOAD = 0.03;
 
   private final Transaction transaction;
   private final Topology topology;
@@ -36,6 +45,40 @@ final class PrimaryBalancer {
         requestHandovers(shards, findMainPrimary(shards));
       }
     }
+  }
+
+  /**
+   * Moves the primary of each loaded set to a much stronger backup. That node must lead fewer sets,
+   * or {@link #balancePrimaries} would move it back. See journal/primary-selection.md.
+   */
+  void replaceWeakPrimaries() {
+    NodeLoads nodeLoads = transaction.getSamples().getNodeLoads();
+    Map<ReplicaSets.Id, List<ShardPlacement>> sets = ReplicaSets.listShardsBySet(transaction);
+    Map<String, Integer> setCounts = countSets(sets.values());
+    double minLoad =
+        MIN_RELATIVE_SET_LOAD * ClusterSettings.getTargetShardRate(transaction.getCluster());
+    sets.forEach(
+        (set, shards) -> {
+          String source = findMainPrimary(shards);
+          double power = nodeLoads.getPower(source);
+          listCommonVoters(shards).stream()
+              .filter(node -> topology.isAvailable(node) && !topology.isBusyController(node))
+              .filter(node -> setCounts.getOrDefault(node, 0) < setCounts.getOrDefault(source, 0))
+              .max(Comparator.comparingDouble(nodeLoads::getPower))
+              .filter(node -> power > 0 && power < MIN_RELATIVE_POWER * nodeLoads.getPower(node))
+              .ifPresent(
+                  target -> {
+                    if (transaction.getSamples().getWriteLoad(transaction).getSetLoad(set)
+                            >= minLoad
+                        && transaction
+                            .getReplicaSets()
+                            .tryRecordHandover(set, transaction.getRunningMillis())) {
+                      requestHandovers(shards, target);
+                      setCounts.merge(source, -1, Integer::sum);
+                      setCounts.merge(target, 1, Integer::sum);
+                    }
+                  });
+        });
   }
 
   /**
@@ -58,19 +101,13 @@ final class PrimaryBalancer {
   }
 
   private void balanceSets(List<List<ShardPlacement>> sets, Predicate<String> isAvoided) {
-    Map<String, Integer> setCounts = new HashMap<>();
-    sets.forEach(shards -> setCounts.merge(findMainPrimary(shards), 1, Integer::sum));
+    Map<String, Integer> setCounts = countSets(sets);
     Comparator<String> byPreference =
         Comparator.comparing(isAvoided::test)
             .thenComparingInt(node -> setCounts.getOrDefault(node, 0));
     for (List<ShardPlacement> shards : sets) {
       String source = findMainPrimary(shards);
-      String target =
-          shards.getFirst().getVotersList().stream()
-              .filter(
-                  node -> shards.stream().allMatch(shard -> shard.getVotersList().contains(node)))
-              .min(byPreference)
-              .orElse(source);
+      String target = listCommonVoters(shards).stream().min(byPreference).orElse(source);
       int sourceCount = setCounts.getOrDefault(source, 0);
       boolean isBetter =
           isAvoided.test(source) == isAvoided.test(target)
@@ -101,6 +138,18 @@ final class PrimaryBalancer {
         handoverCount++;
       }
     }
+  }
+
+  private static Map<String, Integer> countSets(Collection<List<ShardPlacement>> sets) {
+    Map<String, Integer> setCounts = new HashMap<>();
+    sets.forEach(shards -> setCounts.merge(findMainPrimary(shards), 1, Integer::sum));
+    return setCounts;
+  }
+
+  private static List<String> listCommonVoters(List<ShardPlacement> shards) {
+    return shards.getFirst().getVotersList().stream()
+        .filter(node -> shards.stream().allMatch(shard -> shard.getVotersList().contains(node)))
+        .toList();
   }
 
   /** Returns the node that is, or is about to become, the primary of most of {@code shards}. */

@@ -54,6 +54,9 @@ public final class Rebalancer {
       return;
     }
     new PrimaryBalancer(transaction).reuniteSets();
+    if (ClusterSettings.isRebalanceEnabled(transaction.getCluster())) {
+      new PrimaryBalancer(transaction).replaceWeakPrimaries();
+    }
     // A node that is dead but not lost is expected back, with its copies.
     if (!ClusterSettings.isRebalanceEnabled(transaction.getCluster())
         || transaction.getState().nodes().values().stream()

@@ -27,10 +27,14 @@ public final class ReplicaSets {
   /** Each move spreads the generations of the set's streams over more nodes. */
   private static final long MIN_MOVE_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(50);
 
+  /** A handover delays every bulk once, and the measurements of both nodes change with it. */
+  static final long MIN_HANDOVER_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
   /** A cache, which is validated on each use because a transaction can be undone. */
   private final Map<Id, Long> newestIndexUuids = new HashMap<>();
 
   private final Map<Id, Long> nextMoveMillis = new HashMap<>();
+  private final Map<Id, Long> nextHandoverMillis = new HashMap<>();
 
   /**
    * Names the write shards that belong on the same nodes.
@@ -109,6 +113,13 @@ public final class ReplicaSets {
   void recordMove(Id set, long runningMillis) {
     nextMoveMillis.values().removeIf(millis -> millis <= runningMillis);
     nextMoveMillis.put(set, runningMillis + MIN_MOVE_INTERVAL_MILLIS);
+  }
+
+  /** Returns false if the primary of {@code set} has recently moved to a stronger node. */
+  boolean tryRecordHandover(Id set, long runningMillis) {
+    nextHandoverMillis.values().removeIf(millis -> millis <= runningMillis);
+    return nextHandoverMillis.putIfAbsent(set, runningMillis + MIN_HANDOVER_INTERVAL_MILLIS)
+        == null;
   }
 
   private @Nullable IndexInfo findNewestIndex(ClusterState state, Id set) {

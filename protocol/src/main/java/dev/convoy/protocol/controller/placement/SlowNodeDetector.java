@@ -4,6 +4,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeInfo.Impairment;
 import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.model.proto.WriteStatistics;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,18 @@ final class SlowNodeDetector {
   private static final double MIN_IDLE_STEAL_RATIO = 3;
   private static final int MIN_STEAL_PEER_COUNT = 3;
 
+  /**
+   * Where idle machines lose most of their runnable time, only the part of all their time tells
+   * them apart. The quantile reserves the limited number of impairments for the worst.
+   */
+  static final double MIN_STOLEN_SHARE = 0.15;
+
+  private static final double MIN_STOLEN_SHARE_RATIO = 2;
+  private static final double MIN_STOLEN_SHARE_QUANTILE = 0.85;
+
+  /** A handover stalls all bulks, so a primary stays while it is not this much slower than most. */
+  private static final double MIN_STOLEN_LATENCY_RATIO = 2;
+
   /** Above this multiple of the median primary's rate, a primary may be slow due to its load. */
   private static final double MAX_RELATIVE_RATE = 1.5;
 
@@ -63,6 +76,7 @@ final class SlowNodeDetector {
                     loads.values().stream().mapToDouble(SlowNodeDetector::getStalledFraction)));
     double maxLoadedSteal = computeStealThreshold(loads.keySet(), /* isLoaded= */ true);
     double maxIdleSteal = computeStealThreshold(loads.keySet(), /* isLoaded= */ false);
+    double maxStolenShare = computeStolenShareThreshold(loads.keySet(), nodeLoads);
     List<NodeLoad> primaries = loads.values().stream().filter(NodeLoads::hasWrites).toList();
     double medianLatencyMicros =
         NodeLoads.findMedian(
@@ -76,11 +90,19 @@ final class SlowNodeDetector {
           History history = getHistory(node);
           boolean isBusy = NodeLoads.isBusy(load);
           history.stalls.addSample(isBusy ? 0 : getStalledFraction(load) / maxStalledFraction);
+          WriteStatistics writes = load.getWrites();
+          boolean toleratesSteal =
+              NodeLoads.hasWrites(load)
+                  && (double) writes.getLatencyMicros()
+                      < MIN_STOLEN_LATENCY_RATIO * medianLatencyMicros;
           if (history.hasNewStealSample) {
             history.steals.addSample(
-                history.stolenFraction / (history.isLoaded ? maxLoadedSteal : maxIdleSteal));
+                Math.max(
+                    history.stolenFraction / (history.isLoaded ? maxLoadedSteal : maxIdleSteal),
+                    toleratesSteal
+                        ? 0
+                        : nodeLoads.getStolenShare(node.getName()) / maxStolenShare));
           }
-          WriteStatistics writes = load.getWrites();
           boolean isComparable =
               !isBusy
                   && medianLatencyMicros <= MAX_PEER_LATENCY_MICROS
@@ -89,7 +111,7 @@ final class SlowNodeDetector {
                   && NodeLoads.getOfferedRate(load) <= maxRate;
           history.commits.addSample(
               isComparable ? (double) writes.getLatencyMicros() / maxLatencyMicros : 0);
-          history.finishRound(isSlow(node.getImpairment()));
+          history.finishRound(node.getImpairment(), NodeLoads.hasWrites(load));
         });
   }
 
@@ -126,6 +148,16 @@ final class SlowNodeDetector {
                 .stream().mapToDouble(history -> history.stolenFraction));
     return Math.max(
         MIN_STOLEN_FRACTION, median * (isLoaded ? MIN_LOADED_STEAL_RATIO : MIN_IDLE_STEAL_RATIO));
+  }
+
+  private static double computeStolenShareThreshold(Set<NodeInfo> nodes, NodeLoads nodeLoads) {
+    double[] shares =
+        nodes.stream().map(NodeInfo::getName).mapToDouble(nodeLoads::getStolenShare).toArray();
+    return Math.max(
+        MIN_STOLEN_SHARE,
+        Math.max(
+            MIN_STOLEN_SHARE_RATIO * NodeLoads.findMedian(Arrays.stream(shares)),
+            NodeLoads.findQuantile(Arrays.stream(shares), MIN_STOLEN_SHARE_QUANTILE)));
   }
 
   /** A stall that the hypervisor has caused counts as steal only. */
@@ -186,6 +218,8 @@ final class SlowNodeDetector {
     private long runnableMillis;
     private long stolenMillis;
     private boolean wasImpaired;
+    private boolean hadWrites;
+    private boolean isRelapseCostly;
 
     void addSteal(NodeLoad load) {
       coreMillis += load.getCoreCount() * load.getIntervalMillis();
@@ -201,10 +235,16 @@ final class SlowNodeDetector {
       }
     }
 
-    void finishRound(boolean isImpaired) {
+    /** The steal of a node without writes shows while it is impaired, and its relapse is free. */
+    void finishRound(Impairment impairment, boolean hasWrites) {
+      boolean isImpaired = isSlow(impairment);
+      if (isImpaired && !wasImpaired) {
+        isRelapseCostly = hadWrites || impairment != Impairment.CPU_STEAL;
+      }
+      hadWrites = hasWrites;
       normalRounds =
           stalls.isElevated() || steals.isElevated() || commits.isElevated() ? 0 : normalRounds + 1;
-      if (wasImpaired && !isImpaired) {
+      if (wasImpaired && !isImpaired && isRelapseCostly) {
         recoveryRounds = Math.min(MAX_RECOVERY_ROUNDS, RELAPSE_FACTOR * recoveryRounds);
       } else if (normalRounds >= 2 * MAX_RECOVERY_ROUNDS) {
         recoveryRounds = RECOVERY_ROUNDS;

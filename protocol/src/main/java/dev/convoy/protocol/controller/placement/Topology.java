@@ -24,8 +24,8 @@ public final class Topology {
   private static final int COPYSET_NODES_PER_ZONE = 2;
   private static final int MIN_ZONES_FOR_MAJORITY_RULE = 3;
 
-  /** From this many data nodes on, the others can take the write primaries of the controllers. */
-  private static final int MIN_NODES_FOR_BUSY_CONTROLLERS = 12;
+  /** From this many data nodes on, not every node needs to be a write primary. */
+  private static final int MIN_NODES_FOR_CHOICE = 12;
 
   private final Map<String, NodeInfo> dataNodes = new LinkedHashMap<>();
   private final Map<String, List<String>> nodesByZone = new TreeMap<>();
@@ -67,8 +67,12 @@ public final class Topology {
     return nodesByZone.getOrDefault(zone, List.of());
   }
 
+  boolean hasChoiceOfPrimaries() {
+    return dataNodes.size() >= MIN_NODES_FOR_CHOICE;
+  }
+
   boolean isBusyController(String name) {
-    return dataNodes.size() >= MIN_NODES_FOR_BUSY_CONTROLLERS
+    return hasChoiceOfPrimaries()
         && dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance()).getRunsController();
   }
 

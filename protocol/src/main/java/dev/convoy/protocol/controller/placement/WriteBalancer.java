@@ -35,6 +35,12 @@ final class WriteBalancer {
   /** In the choice of nodes, an average replica set counts like this fraction of a disk share. */
   private static final double SHARE_PER_SET = 0.5;
 
+  /** A node without any power would count like this. It is less than a set, so load comes first. */
+  private static final double SHARE_PER_WEAKNESS = 0.4;
+
+  /** A write waits for the primary and the faster backup. The strongest voter is first. */
+  private static final double[] WEAKNESS_WEIGHTS = {0.7, 0.2, 0.1};
+
   private final Transaction transaction;
   private final Topology topology;
   private final IndexInfo index;
@@ -83,7 +89,7 @@ final class WriteBalancer {
             .filter(node -> topology.getHealth(node) == topology.getHealth(proposed))
             .min(
                 Comparator.<String, Boolean>comparing(node -> !setVoters.contains(node))
-                    .thenComparingDouble(this::computeCost))
+                    .thenComparingDouble(this::computeNodeCost))
             .orElse(proposed);
     load.putSet(set, Lists.computeUnion(setVoters, List.of(best)), shard.getPrimary());
     return best;
@@ -154,7 +160,7 @@ final class WriteBalancer {
         .min(
             Comparator.comparingInt(this::countSiblings)
                 .thenComparing(voters -> voters.stream().allMatch(topology::isBusyController))
-                .thenComparingDouble(voters -> findMax(voters, this::computeCost)))
+                .thenComparingDouble(this::computeSetCost))
         .orElseThrow();
   }
 
@@ -169,7 +175,7 @@ final class WriteBalancer {
           .min(
               Comparator.comparingInt(this::getSiblingCount)
                   .thenComparing(node -> hasController && topology.isBusyController(node))
-                  .thenComparingDouble(this::computeCost))
+                  .thenComparingDouble(this::computeNodeCost))
           .ifPresent(voters::add);
     }
     return voters;
@@ -189,6 +195,7 @@ final class WriteBalancer {
             .thenComparing(node -> joinsReplicaSets() && nodeLoads.isOutperformed(node, voters))
             .thenComparingInt(node -> topology.countInZoneOf(node, siblingPrimaries))
             .thenComparingDouble(this::getPrimaryLoad)
+            .thenComparingDouble(this::getWeakness)
             .thenComparingInt(transaction.getCounts()::getPrimaryCount));
   }
 
@@ -196,11 +203,32 @@ final class WriteBalancer {
     return joinsReplicaSets() ? load.getPrimaryLoad(node) : 0;
   }
 
+  private double getWeakness(String node) {
+    return joinsReplicaSets() && topology.hasChoiceOfPrimaries()
+        ? transaction.getSamples().getNodeLoads().getWeakness(node)
+        : 0;
+  }
+
+  private double computeNodeCost(String node) {
+    return computeLoadCost(node) + SHARE_PER_WEAKNESS * getWeakness(node);
+  }
+
+  /** All voters of a follower serve searches, so they count alike. */
+  private double computeSetCost(List<String> voters) {
+    double[] weaknesses = voters.stream().mapToDouble(this::getWeakness).sorted().toArray();
+    double weakness = 0;
+    for (int rank = 0; rank < Math.min(weaknesses.length, WEAKNESS_WEIGHTS.length); rank++) {
+      weakness +=
+          weaknesses[rank] * (index.hasFollow() ? 1.0 / weaknesses.length : WEAKNESS_WEIGHTS[rank]);
+    }
+    return findMax(voters, this::computeLoadCost) + SHARE_PER_WEAKNESS * weakness;
+  }
+
   /**
    * Replica sets move on, so their load counts only for the placement of another set. A node above
    * its share counts as having one set more.
    */
-  private double computeCost(String node) {
+  private double computeLoadCost(String node) {
     double setCount = joinsReplicaSets() ? load.getNodeLoad(node) / load.getMeanSetLoad() : 0;
     double usedShare = shares.getUsedShare(node);
     return usedShare + SHARE_PER_SET * (usedShare > MAX_USED_SHARE ? setCount + 1 : setCount);

@@ -71,15 +71,16 @@ class BurstDetectorTest {
     assertNoRolloverFollows();
   }
 
-  @Test
-  void primaryThatSaturatesBelowTheTargetRateIsRelieved() {
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 12_000, 16_000})
+  void primaryThatSaturatesBelowTheTargetRateIsRelieved(int maxRate) {
     createSettledFleet(200);
     String weakNode = listWriteShards(fleet.leader, 100).getFirst().getPrimary();
-    getMaxRate = node -> node.equals(weakNode) ? 16_000 : MAX_PRIMARY_RATE;
+    getMaxRate = node -> node.equals(weakNode) ? maxRate : MAX_PRIMARY_RATE;
 
     runSeconds(10);
 
-    assertThat(sumOfferedRates().getOrDefault(weakNode, 0.0)).isLessThan(16_000);
+    assertThat(sumOfferedRates().getOrDefault(weakNode, 0.0)).isLessThan(maxRate);
     assertNoRolloverFollows();
   }
 
@@ -127,8 +128,32 @@ class BurstDetectorTest {
   }
 
   @Test
+  void backlogThatNoSplitCuresCausesFewRollovers() {
+    createSettledFleet(200);
+    getMaxRate = _ -> 7_000;
+
+    runSeconds(300);
+
+    assertThat(fleet.leader.getState().streams().values())
+        .allMatch(stream -> stream.getIndexUuidsCount() <= 6);
+  }
+
+  @Test
+  void streamThatKeepsGrowingGetsFiveGenerationsInTenMinutes() {
+    createSettledFleet(200);
+    getMaxRate = _ -> Double.MAX_VALUE;
+
+    for (int step = 0; step < 8; step++) {
+      fleet.rates[0] *= 1.4;
+      runSeconds(15);
+    }
+
+    assertThat(fleet.leader.listBackingIndices("events-0")).hasSize(5);
+  }
+
+  @Test
   void slowProcessorsGetNoPrimaryOfASetWithAFastOne() {
-    getSpeed = node -> node.hashCode() % 4 == 0 ? 500 : 1_000;
+    getSpeed = node -> node.hashCode() % 4 == 0 ? 1_000 : 500;
     var home = new ControllerFixture("home", 200);
     recordLoads(home, Map.of());
     home.putStreamTemplate("{}");
@@ -142,6 +167,21 @@ class BurstDetectorTest {
             shard ->
                 getSpeed.applyAsInt(shard.getPrimary())
                     == shard.getVotersList().stream().mapToInt(getSpeed).max().orElseThrow());
+  }
+
+  @Test
+  void primaryThatIsWeakWhereverItIsMovesOnceInTenMinutes() {
+    createSettledFleet(200);
+    List<String> voters = listWriteShards(fleet.leader, 100).getFirst().getVotersList();
+    int handoverCount = 0;
+    for (int second = 0; second < 660; second++) {
+      String primary = listWriteShards(fleet.leader, 100).getFirst().getPrimary();
+      getSpeed = node -> voters.contains(node) && !node.equals(primary) ? 2_000 : 1_000;
+      runSeconds(1);
+      handoverCount +=
+          listWriteShards(fleet.leader, 100).getFirst().getPrimary().equals(primary) ? 0 : 1;
+    }
+    assertThat(handoverCount).isEqualTo(2);
   }
 
   @Test
@@ -211,6 +251,7 @@ class BurstDetectorTest {
       for (int tick = 0; tick < 10; tick++) {
         home.advance(Duration.ZERO);
       }
+      home.stepPrimaries();
     }
   }
 

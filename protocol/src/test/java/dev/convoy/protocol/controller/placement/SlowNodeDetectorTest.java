@@ -232,6 +232,20 @@ class SlowNodeDetectorTest {
   }
 
   @Test
+  void idleMachineIsImpairedByItsShareIfAllLoseMuchOfTheirRunnableTime() {
+    runRounds(
+        30,
+        (node, load) -> {
+          long stolenMillis = node.equals("home-4") ? 600 : 150;
+          load.clearWrites()
+              .setMachineMillis(2_000)
+              .setRunnableMillis(150 + stolenMillis)
+              .setStolenMillis(stolenMillis);
+        });
+    assertThat(listImpairments()).isEqualTo(Map.of("home-4", Impairment.CPU_STEAL));
+  }
+
+  @Test
   void noNodeIsImpairedDuringAnUpgrade() {
     home.update(
         transaction ->

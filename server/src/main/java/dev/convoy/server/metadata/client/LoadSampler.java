@@ -17,13 +17,12 @@ import java.util.stream.Stream;
 
 /** Measures the {@link NodeLoad} of this process and its machine. Thread-safe. */
 public final class LoadSampler {
-  private static final Duration TIMER_INTERVAL = Duration.ofMillis(20);
-
-  /** A shorter delay of the timer is ordinary scheduling. */
-  private static final long MIN_STALL_MILLIS = 5;
-
   private static final Duration SPEED_INTERVAL = Duration.ofSeconds(10);
 
+  /** A starting JVM takes all cores, as do the others of a starting cluster on the same host. */
+  private static final Duration START_DURATION = Duration.ofSeconds(40);
+
+  private final long startNanos = System.nanoTime();
   private final Supplier<WriteStatistics> takeWriteStatistics;
   private final ProcessorSpeed speed = new ProcessorSpeed();
 
@@ -37,15 +36,15 @@ public final class LoadSampler {
   private long timerNanos = System.nanoTime();
   private long timerPauseMillis = getPauseMillis();
 
-  private volatile long stalledMillis;
+  private final StallMeter stalls = new StallMeter();
   private Totals previous = readTotals();
 
   private record Totals(long nanos, long cpuMillis, long stalledMillis, MachineTimes machine) {}
 
   /** The sums over all processors since the machine's boot. */
-  record MachineTimes(long runnableMillis, long stolenMillis) {
+  record MachineTimes(long totalMillis, long runnableMillis, long stolenMillis) {
     private static final long TICK_MILLIS = 10;
-    private static final MachineTimes UNKNOWN = new MachineTimes(0, 0);
+    private static final MachineTimes UNKNOWN = new MachineTimes(0, 0, 0);
 
     /** The fields are user, nice, system, idle, iowait, irq, softirq and steal. */
     static MachineTimes parse(String firstLine) {
@@ -58,8 +57,19 @@ public final class LoadSampler {
       return ticks.length < 8
           ? UNKNOWN
           : new MachineTimes(
+              TICK_MILLIS * Arrays.stream(ticks).sum(),
               TICK_MILLIS * (Arrays.stream(ticks).sum() - ticks[3] - ticks[4]),
               TICK_MILLIS * ticks[7]);
+    }
+
+    /** Returns the times since {@code start}, or none if {@code uptime} is too short. */
+    MachineTimes subtract(MachineTimes start, Duration uptime) {
+      return uptime.compareTo(START_DURATION) < 0
+          ? UNKNOWN
+          : new MachineTimes(
+              Math.max(0, totalMillis - start.totalMillis),
+              Math.max(0, runnableMillis - start.runnableMillis),
+              Math.max(0, stolenMillis - start.stolenMillis));
     }
 
     /** Only Linux reports steal time. */
@@ -80,7 +90,7 @@ public final class LoadSampler {
   public static LoadSampler start(Async timer, Supplier<WriteStatistics> takeWriteStatistics) {
     var sampler = new LoadSampler(takeWriteStatistics);
     timer.scheduleRepeatedly(SPEED_INTERVAL, sampler::measureSpeed);
-    timer.scheduleRepeatedly(TIMER_INTERVAL, sampler::measureStall);
+    timer.schedule(Duration.ZERO, () -> sampler.measureStall(timer));
     return sampler;
   }
 
@@ -89,29 +99,29 @@ public final class LoadSampler {
     Totals start = previous;
     Totals end = readTotals();
     previous = end;
+    MachineTimes machine =
+        end.machine.subtract(start.machine, Duration.ofNanos(start.nanos - startNanos));
     return NodeLoad.newBuilder()
         .setIntervalMillis(TimeUnit.NANOSECONDS.toMillis(end.nanos - start.nanos))
         .setCoreCount(NodeExecutors.CORE_COUNT)
         .setCpuMillis(end.cpuMillis - start.cpuMillis)
         .setStalledMillis(end.stalledMillis - start.stalledMillis)
-        .setRunnableMillis(Math.max(0, end.machine.runnableMillis - start.machine.runnableMillis))
-        .setStolenMillis(Math.max(0, end.machine.stolenMillis - start.machine.stolenMillis))
+        .setMachineMillis(machine.totalMillis)
+        .setRunnableMillis(machine.runnableMillis)
+        .setStolenMillis(machine.stolenMillis)
         .setProcessorSpeed(speed.getRunsPerSecond())
         .setWrites(takeWriteStatistics.get())
         .build();
   }
 
-  private void measureStall() {
+  private void measureStall(Async timer) {
     long nowNanos = System.nanoTime();
-    long delayMillis =
-        TimeUnit.NANOSECONDS.toMillis(nowNanos - timerNanos) - TIMER_INTERVAL.toMillis();
     long pauseMillis = getPauseMillis();
-    delayMillis -= pauseMillis - timerPauseMillis;
-    if (delayMillis >= MIN_STALL_MILLIS) {
-      stalledMillis = Math.addExact(stalledMillis, delayMillis);
-    }
+    stalls.recordWakeUp(
+        TimeUnit.NANOSECONDS.toMillis(nowNanos - timerNanos) - (pauseMillis - timerPauseMillis));
     timerNanos = nowNanos;
     timerPauseMillis = pauseMillis;
+    timer.schedule(Duration.ofMillis(stalls.getIntervalMillis()), () -> measureStall(timer));
   }
 
   private void measureSpeed() {
@@ -128,7 +138,7 @@ public final class LoadSampler {
     return new Totals(
         System.nanoTime(),
         TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime()),
-        stalledMillis,
+        stalls.getStalledMillis(),
         MachineTimes.read());
   }
 }

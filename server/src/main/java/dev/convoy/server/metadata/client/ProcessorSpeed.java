@@ -3,7 +3,6 @@ package dev.convoy.server.metadata.client;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
 
 /**
@@ -12,7 +11,7 @@ import java.util.zip.Deflater;
  */
 final class ProcessorSpeed {
   private static final int TEXT_BYTES = 32 << 10;
-  private static final int SAMPLE_COUNT = 6;
+  private static final int SAMPLE_COUNT = 18;
 
   private final byte[] text = new byte[TEXT_BYTES];
   private final byte[] output = new byte[TEXT_BYTES];
@@ -27,7 +26,10 @@ final class ProcessorSpeed {
     }
   }
 
-  /** Returns the best of the recent measurements, or 0 before the first. */
+  /**
+   * Returns 0 before the first measurement. It is a mean, because other guests on the same physical
+   * core slow a processor down for much of the time.
+   */
   int getRunsPerSecond() {
     return runsPerSecond;
   }
@@ -41,8 +43,8 @@ final class ProcessorSpeed {
     nextSample = (nextSample + 1) % SAMPLE_COUNT;
     Arrays.stream(samplesNanos)
         .filter(nanos -> nanos > 0)
-        .min()
-        .ifPresent(nanos -> runsPerSecond = (int) (TimeUnit.SECONDS.toNanos(1) / nanos));
+        .average()
+        .ifPresent(nanos -> runsPerSecond = (int) (1e9 / nanos));
     return firstNanos + secondNanos;
   }
 
