@@ -59,6 +59,8 @@ The [manual](../README.md#manual) describes today's.
 | [controller-membership](controller-membership.md) | Controllers that move, grow and restart |
 | [placement-groups](placement-groups.md) | Bounding the primaries that a bulk contacts |
 | [slow-nodes](slow-nodes.md) | Moving roles away from slow nodes |
+| [primary-selection](primary-selection.md) | Selecting primaries by speed and steal |
+| [cold-primaries](cold-primaries.md) | What a new primary costs, and its warm-up |
 | [silent-nodes](silent-nodes.md) | Silent primaries and failed links |
 | [search-scaling](search-scaling.md) | Search replicas for the shards of busy nodes |
 | [bursts](bursts.md) | Relieving an overloaded placement group within seconds |

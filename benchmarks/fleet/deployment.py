@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -21,7 +22,7 @@ MIN_GROUP_SIZE = 3
 def generate_certificates(fleet: Fleet) -> None:
     for region in fleet.regions:
         nodes = [f"--node={fleet.get_node_name(node)}={node.host}" for node in fleet.list_nodes(region)]
-        subprocess.run([fleet.convoy, "security", "init", "--dir", fleet.secrets, "--cluster", region, *nodes], check=True)
+        subprocess.run([fleet.convoy, "security", "init", "--dir", fleet.secrets, "--cluster", region, *nodes], check=True, stdout=sys.stderr)
 
 
 def build_node_configuration(fleet: Fleet, node: Machine, bind_host: str, data_directory: Path) -> dict[str, object]:

@@ -188,11 +188,17 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     return duration.dividedBy(TICK_INTERVAL);
   }
 
+  /** All connections tick at multiples of the interval, so that they share one wake-up. */
   private void startTimer() {
-    long interval = TICK_INTERVAL.toMillis();
+    long intervalNanos = TICK_INTERVAL.toNanos();
+    long phaseNanos = Math.floorMod(System.nanoTime() + intervalNanos / 2, intervalNanos);
     timer =
-        eventLoop.scheduleWithFixedDelay(
-            () -> onTick(monitor.pollReceived()), interval, interval, TimeUnit.MILLISECONDS);
+        eventLoop.schedule(this::runTick, intervalNanos * 3 / 2 - phaseNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void runTick() {
+    startTimer();
+    onTick(monitor.pollReceived());
   }
 
   /**

@@ -158,6 +158,13 @@ public final class NettyTransport implements Transport, Closeable {
   }
 
   @Override
+  public void openConnection(String address, Action action) {
+    if (!closed && !address.equals(localPeer.address())) {
+      var _ = getConnection(address, action);
+    }
+  }
+
+  @Override
   public void registerMessageHandler(Action action, BiConsumer<Peer, byte[]> handler) {
     dispatcher.registerMessageHandler(action, handler);
   }
@@ -243,10 +250,10 @@ public final class NettyTransport implements Transport, Closeable {
   private OutboundConnection getConnection(String address, Action action) {
     ConnectionKey key = new ConnectionKey(address, action.getPurpose());
     OutboundConnection existing = connections.get(key);
-    return existing != null ? existing : connections.computeIfAbsent(key, this::openConnection);
+    return existing != null ? existing : connections.computeIfAbsent(key, this::createConnection);
   }
 
-  private OutboundConnection openConnection(ConnectionKey key) {
+  private OutboundConnection createConnection(ConnectionKey key) {
     boolean followsFailure = unreachableKeys.remove(key);
     OutboundConnection connection =
         new OutboundConnection(

@@ -31,6 +31,9 @@ public interface Transport {
    */
   void scheduleMetadataTask(Duration delay, Runnable task);
 
+  /** Opens the connection that {@code action} will use, unless it is open. Only a hint. */
+  default void openConnection(String address, Action action) {}
+
   void registerMessageHandler(Action action, BiConsumer<Peer, byte[]> handler);
 
   void registerRequestHandler(Action action, RequestHandler handler);

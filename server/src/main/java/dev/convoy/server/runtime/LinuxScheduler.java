@@ -28,7 +28,7 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
   private static final Map<Priority, Integer> NICE_VALUES =
-      Map.of(Priority.HIGH, -10, Priority.SEARCH, 5);
+      Map.of(Priority.HIGH, -10, Priority.SECONDARY, 5, Priority.LOW, 10);
 
   /**
    * From Linux 6.12, a thread that wakes preempts one with a longer slice. Earlier ones ignore it.

@@ -21,20 +21,32 @@ import org.slf4j.LoggerFactory;
  * Ranks a node's threads by their names: requests and replication, then searches, then background
  * work. See docs/threading.md and journal/short-tails.md.
  *
- * <p>Background threads have idle priority only while the cores have time to spare. They compete as
- * equals once they would starve, so no flush waits for the end of an overload, and no lock stays
- * with a thread that cannot run. Confined to its timer, except where noted.
+ * <p>Background threads have idle priority while the cores have time to spare. Once they would
+ * starve they get a small weight, and under a lasting overload an equal one, so no flush waits for
+ * its end and no lock stays with a thread that cannot run. Confined to its timer, except where
+ * noted.
  */
 final class ThreadPriorities {
   static final Duration INTERVAL = Duration.ofMillis(200);
 
   /**
-   * The cores must have been idle enough for this many intervals before a return to idle priority.
+   * What starved threads get with a weight says nothing about the time that others leave, so they
+   * try idle priority for one of this many intervals.
    */
-  static final int RECOVERY_INTERVAL_COUNT = 5;
+  static final int TRIAL_PERIOD_INTERVALS = 5;
+
+  /** A shorter shortage is a burst, in which writes need the cores more than any merge. */
+  static final int OVERLOAD_INTERVAL_COUNT = 150;
+
+  static final int RANKING_PERIOD_INTERVALS = 5;
 
   /** The part of one core below which background threads count as starved. */
   private static final double MIN_SPARE_CORES = 0.1;
+
+  /** With so many idle cores, starvation is unlikely and the timer saves its wake-ups. */
+  private static final double MIN_RELAXED_IDLE_CORES = 1.5;
+
+  private static final Duration RELAXED_INTERVAL = Duration.ofSeconds(1);
 
   /** The soft limit of ZGC, which it exceeds only when it falls behind the allocations. */
   private static final double MAX_HEAP_USAGE = 0.75;
@@ -44,10 +56,14 @@ final class ThreadPriorities {
       Pattern.compile(
           "http|transport|replication|wal-write|shard-worker|id-check|request-worker|thread-priority");
   private static final Pattern COLLECTOR_NAMES = Pattern.compile("ZWorker|ZDriver");
-  private static final Pattern SEARCH_NAMES = Pattern.compile("search-(\\d|slice)");
+  private static final Pattern SECONDARY_NAMES =
+      Pattern.compile("search-(\\d|slice)|ForkJoinPool-\\d");
+  private static final String COMPILER_NAME = "C2 Compiler";
   private static final Pattern BACKGROUND_NAMES =
       Pattern.compile(
-          "shard-(flush|merge|compact)|store-upload|term-directory|segment-scrub|time-ranges|C2 Compiler");
+          "shard-(flush|merge|compact)|store-upload|term-directory|segment-scrub|time-ranges"
+              + "|write-warm-up|"
+              + COMPILER_NAME);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
 
@@ -60,11 +76,13 @@ final class ThreadPriorities {
   private final Set<Integer> rankedThreadIds = new HashSet<>();
 
   private Set<Integer> listedThreadIds = Set.of();
-  private final Map<Integer, Long> cpuNanosByBackgroundThread = new ConcurrentHashMap<>();
-  private volatile boolean isBackgroundIdle;
-  private final AtomicBoolean isLifted = new AtomicBoolean();
-  private long intervalCount;
-  private int spareIntervalCount;
+  private final Map<Integer, BackgroundThread> backgroundThreads = new ConcurrentHashMap<>();
+  private volatile Priority backgroundPriority = Priority.NORMAL;
+  private long rankedAtNanos;
+
+  /** The intervals since background threads last had enough time at idle priority. */
+  private volatile long starvedIntervalCount;
+
   private long idleNanos;
   private long updatedAtNanos;
 
@@ -75,9 +93,22 @@ final class ThreadPriorities {
     URGENT,
     NORMAL,
     /** A third of the weight of {@link #NORMAL}. */
-    SEARCH,
+    SECONDARY,
+    /** A tenth of that weight. */
+    LOW,
     /** Runs only when no other thread can. */
     IDLE
+  }
+
+  private static final class BackgroundThread {
+    final String name;
+    final AtomicBoolean isLifted = new AtomicBoolean();
+    long cpuNanos;
+
+    BackgroundThread(String name, long cpuNanos) {
+      this.name = name;
+      this.cpuNanos = cpuNanos;
+    }
   }
 
   /** The operating system's view of this process. A thread may end at any time. */
@@ -132,51 +163,74 @@ final class ThreadPriorities {
                     () ->
                         (double) (runtime.totalMemory() - runtime.freeMemory())
                             / (double) budgets.heapBytes);
+            priorities.rankedAtNanos = System.nanoTime();
+            priorities.rankNewThreads();
             onStarted.accept(priorities);
             monitor.addGauge(
-                "convoy.background.idle.priority", () -> priorities.isBackgroundIdle ? 1 : 0);
-            var _ =
-                timer.scheduleWithFixedDelay(
-                    () -> priorities.updatePriorities(System.nanoTime()),
-                    0,
-                    INTERVAL.toNanos(),
-                    TimeUnit.NANOSECONDS);
+                "convoy.background.idle.priority",
+                () -> priorities.starvedIntervalCount == 0 ? 1 : 0);
+            priorities.runTimer(timer);
           } catch (IOException | RuntimeException failure) {
             LOGGER.warn("all threads have the same priority: {}", failure.toString());
           }
         });
   }
 
-  /** Call it once per {@link #INTERVAL}. */
-  void updatePriorities(long nowNanos) {
-    boolean shouldBeIdle = false;
+  private void runTimer(ScheduledExecutorService timer) {
+    Duration delay = updatePriorities(System.nanoTime());
+    var _ = timer.schedule(() -> runTimer(timer), delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns the time until the next call. */
+  Duration updatePriorities(long nowNanos) {
+    Priority previous = backgroundPriority;
+    long previousNanos = updatedAtNanos;
+    long previousIdleNanos = idleNanos;
+    boolean hasSpareTime = false;
     try {
-      shouldBeIdle = hasSpareTime(nowNanos);
+      hasSpareTime = measureSpareCores(nowNanos) >= MIN_SPARE_CORES;
     } catch (IOException | RuntimeException failure) {
       LOGGER.debug("cannot read the idle time of the cores", failure);
     }
-    if (isLifted.getAndSet(false) || shouldBeIdle != isBackgroundIdle) {
-      isBackgroundIdle = shouldBeIdle;
-      setBackgroundPriority(getBackgroundPriority());
-    }
+    long count = hasSpareTime ? 0 : starvedIntervalCount + 1;
+    starvedIntervalCount = count;
+    backgroundPriority =
+        count % TRIAL_PERIOD_INTERVALS == 0
+            ? Priority.IDLE
+            : count < OVERLOAD_INTERVAL_COUNT ? Priority.LOW : Priority.NORMAL;
+    backgroundThreads.forEach(
+        (id, thread) -> {
+          if (thread.isLifted.getAndSet(false) || backgroundPriority != previous) {
+            scheduler.trySetPriority(id, getBackgroundPriority(thread.name));
+          }
+        });
     updateCollectorPriority();
-    if (intervalCount++ % RECOVERY_INTERVAL_COUNT == 0) {
+    if (nowNanos - rankedAtNanos >= RANKING_PERIOD_INTERVALS * INTERVAL.toNanos()) {
+      rankedAtNanos = nowNanos;
       rankNewThreads();
     }
+    double idleCores =
+        (double) (idleNanos - previousIdleNanos) / (double) (nowNanos - previousNanos);
+    return hasSpareTime && idleCores >= MIN_RELAXED_IDLE_CORES ? RELAXED_INTERVAL : INTERVAL;
   }
 
   /**
-   * Lifts all background threads until the next interval if {@code owner} is one of them, because
-   * Java does not know which of the system's threads it is. Thread-safe.
+   * Lifts {@code owner} until the next interval if it is a background thread. Only its name tells
+   * which of the system's threads it is. Thread-safe.
    */
   void onLockWait(Thread owner) {
-    if (isBackgroundIdle
-        && !isLifted.get()
-        && BACKGROUND_NAMES.matcher(owner.getName()).lookingAt()
-        && !BACKGROUND_NAMES.matcher(Thread.currentThread().getName()).lookingAt()) {
-      setBackgroundPriority(Priority.NORMAL);
-      isLifted.set(true);
+    if (backgroundPriority == Priority.NORMAL
+        || !BACKGROUND_NAMES.matcher(owner.getName()).lookingAt()
+        || BACKGROUND_NAMES.matcher(Thread.currentThread().getName()).lookingAt()) {
+      return;
     }
+    backgroundThreads.forEach(
+        (id, thread) -> {
+          if (owner.getName().startsWith(thread.name) && !thread.isLifted.get()) {
+            scheduler.trySetPriority(id, Priority.NORMAL);
+            thread.isLifted.set(true);
+          }
+        });
   }
 
   /** As an equal among the threads of an overload, ZGC runs out of heap and stalls them all. */
@@ -188,32 +242,29 @@ final class ThreadPriorities {
     }
   }
 
-  private void setBackgroundPriority(Priority priority) {
-    cpuNanosByBackgroundThread.keySet().forEach(id -> scheduler.trySetPriority(id, priority));
-  }
-
-  private boolean hasSpareTime(long nowNanos) throws IOException {
+  /** Returns the idle time since the last call, with the time of threads at idle priority. */
+  private double measureSpareCores(long nowNanos) throws IOException {
     long previousIdleNanos = idleNanos;
     idleNanos = scheduler.readIdleNanos();
-    double minSpareNanos = MIN_SPARE_CORES * (double) (nowNanos - updatedAtNanos);
-    updatedAtNanos = nowNanos;
     long spareNanos = idleNanos - previousIdleNanos;
-    spareIntervalCount = spareNanos >= minSpareNanos ? spareIntervalCount + 1 : 0;
-    for (var thread : cpuNanosByBackgroundThread.entrySet()) {
-      long cpuNanos = scheduler.readCpuNanos(thread.getKey());
-      spareNanos += Math.max(0, cpuNanos - thread.setValue(cpuNanos));
+    long intervalNanos = nowNanos - updatedAtNanos;
+    updatedAtNanos = nowNanos;
+    for (var entry : backgroundThreads.entrySet()) {
+      BackgroundThread thread = entry.getValue();
+      long previousCpuNanos = thread.cpuNanos;
+      thread.cpuNanos = scheduler.readCpuNanos(entry.getKey());
+      if (backgroundPriority == Priority.IDLE) {
+        spareNanos += Math.max(0, thread.cpuNanos - previousCpuNanos);
+      }
     }
-    // What background threads get as equals says nothing about the time that others leave.
-    return isBackgroundIdle
-        ? spareNanos >= minSpareNanos
-        : spareIntervalCount >= RECOVERY_INTERVAL_COUNT;
+    return (double) spareNanos / (double) intervalNanos;
   }
 
   private void rankNewThreads() {
     Set<Integer> threadIds = Set.copyOf(scheduler.listThreadIds());
     rankedThreadIds.retainAll(threadIds);
     collectorThreadIds.retainAll(threadIds);
-    cpuNanosByBackgroundThread.keySet().retainAll(threadIds);
+    backgroundThreads.keySet().retainAll(threadIds);
     for (int threadId : threadIds) {
       if (!rankedThreadIds.contains(threadId)) {
         rankThread(threadId);
@@ -228,22 +279,25 @@ final class ThreadPriorities {
   private void rankThread(int threadId) {
     String name = scheduler.readThreadName(threadId);
     Priority priority = Priority.NORMAL;
-    cpuNanosByBackgroundThread.remove(threadId);
+    backgroundThreads.remove(threadId);
     if (BACKGROUND_NAMES.matcher(name).lookingAt()) {
-      cpuNanosByBackgroundThread.put(threadId, scheduler.readCpuNanos(threadId));
-      priority = getBackgroundPriority();
+      backgroundThreads.put(threadId, new BackgroundThread(name, scheduler.readCpuNanos(threadId)));
+      priority = getBackgroundPriority(name);
     } else if (COLLECTOR_NAMES.matcher(name).lookingAt()) {
       collectorThreadIds.add(threadId);
       priority = collectorPriority;
-    } else if (SEARCH_NAMES.matcher(name).lookingAt()) {
-      priority = Priority.SEARCH;
+    } else if (SECONDARY_NAMES.matcher(name).lookingAt()) {
+      priority = Priority.SECONDARY;
     } else if (URGENT_NAMES.matcher(name).lookingAt()) {
       priority = Priority.URGENT;
     }
     scheduler.trySetPriority(threadId, priority);
   }
 
-  private Priority getBackgroundPriority() {
-    return isBackgroundIdle ? Priority.IDLE : Priority.NORMAL;
+  /** Cold code is a common cause of a short shortage, and only the compiler ends that. */
+  private Priority getBackgroundPriority(String name) {
+    return backgroundPriority == Priority.LOW && name.startsWith(COMPILER_NAME)
+        ? Priority.NORMAL
+        : backgroundPriority;
   }
 }

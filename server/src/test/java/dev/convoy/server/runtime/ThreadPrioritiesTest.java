@@ -1,6 +1,8 @@
 package dev.convoy.server.runtime;
 
-import static dev.convoy.server.runtime.ThreadPriorities.RECOVERY_INTERVAL_COUNT;
+import static dev.convoy.server.runtime.ThreadPriorities.OVERLOAD_INTERVAL_COUNT;
+import static dev.convoy.server.runtime.ThreadPriorities.RANKING_PERIOD_INTERVALS;
+import static dev.convoy.server.runtime.ThreadPriorities.TRIAL_PERIOD_INTERVALS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -31,7 +33,7 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
 
   @BeforeEach
   void startWithIdleCores() {
-    runIntervals(2 * RECOVERY_INTERVAL_COUNT, 1, 0);
+    runIntervals(2 * RANKING_PERIOD_INTERVALS, 1, 0);
   }
 
   @Test
@@ -44,7 +46,7 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
                 2,
                 Priority.URGENT,
                 3,
-                Priority.SEARCH,
+                Priority.SECONDARY,
                 4,
                 Priority.NORMAL));
   }
@@ -57,25 +59,48 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   }
 
   @Test
-  void starvedFlushCompetesAsAnEqualUntilTheCoresAreIdleAgain() {
-    runIntervals(1, 0, 0.01);
-    assertThat(assigned).containsEntry(FLUSHER, Priority.NORMAL);
+  void shortStarvationGivesAFlushASmallWeightAndTheCompilerAnEqualOne() {
+    names.put(5, "C2 CompilerThre");
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
 
-    runIntervals(100, 0, 0.5);
-    runIntervals(RECOVERY_INTERVAL_COUNT - 1, 0.5, 0);
-    assertThat(assigned).containsEntry(FLUSHER, Priority.NORMAL);
+    runIntervals(1, 0, 0.01);
+    assertThat(assigned).containsEntry(FLUSHER, Priority.LOW).containsEntry(5, Priority.NORMAL);
 
     runIntervals(1, 0.5, 0);
-    assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE);
+    assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE).containsEntry(5, Priority.IDLE);
+  }
+
+  @Test
+  void flushThatFillsTheCoresReturnsToIdlePriorityAfterABurst() {
+    runIntervals(1, 0, 0.01);
+    runIntervals(TRIAL_PERIOD_INTERVALS, 0, 0.5);
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE);
+      runIntervals(1, 0, 0.5);
+    }
+  }
+
+  @Test
+  void flushCompetesAsAnEqualDuringALastingOverload() {
+    int equalCount = 0;
+    for (int count = 0; count < OVERLOAD_INTERVAL_COUNT + 100; count++) {
+      runIntervals(1, 0, assigned.get(FLUSHER) == Priority.IDLE ? 0.01 : 0.5);
+      equalCount += assigned.get(FLUSHER) == Priority.NORMAL ? 1 : 0;
+    }
+
+    assertThat(equalCount).isEqualTo(80);
   }
 
   @Test
   void waitForABackgroundThreadsLockLiftsItsPriorityUntilTheNextInterval() {
+    names.put(5, "shard-flush-1");
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
     priorities.onLockWait(Thread.ofPlatform().name("search-41").unstarted(() -> {}));
     assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE);
 
     priorities.onLockWait(Thread.ofPlatform().name("shard-flush-0").unstarted(() -> {}));
-    assertThat(assigned).containsEntry(FLUSHER, Priority.NORMAL);
+    assertThat(assigned).containsEntry(FLUSHER, Priority.NORMAL).containsEntry(5, Priority.IDLE);
 
     runIntervals(1, 1, 0);
     assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE);
@@ -84,9 +109,9 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   @Test
   void threadThatABackgroundThreadStartedLosesItsInheritedNameAndPriority() {
     names.put(5, "shard-flush-0");
-    runIntervals(RECOVERY_INTERVAL_COUNT, 1, 0);
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
     names.put(5, "shard-worker-1");
-    runIntervals(RECOVERY_INTERVAL_COUNT, 1, 0);
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
     runIntervals(1, 0, 0);
 
     assertThat(assigned).containsEntry(5, Priority.URGENT);
@@ -95,7 +120,7 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   @Test
   void collectorOutranksAllThreadsWhileTheHeapIsNearlyFull() {
     names.put(5, "ZWorkerYoung#0");
-    runIntervals(RECOVERY_INTERVAL_COUNT, 1, 0);
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
     assertThat(assigned).containsEntry(5, Priority.NORMAL);
 
     heapUsage = 0.8;
@@ -135,7 +160,7 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
       nowNanos += intervalNanos;
       idleNanos += (long) (idleCores * (double) intervalNanos);
       flusherNanos += (long) (flusherCores * (double) intervalNanos);
-      priorities.updatePriorities(nowNanos);
+      var _ = priorities.updatePriorities(nowNanos);
     }
   }
 

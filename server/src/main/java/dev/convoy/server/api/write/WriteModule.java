@@ -7,6 +7,7 @@ import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.write.PreparingSender;
 import dev.convoy.server.write.RelayingSender;
 import dev.convoy.server.write.TimeRangeReporter;
 import dev.convoy.server.write.WriteCoordinator;
@@ -19,6 +20,7 @@ import java.util.function.Function;
 /** Wires the write path of a node. */
 public final class WriteModule implements Closeable {
   private final RelayingSender sender;
+  private final PreparingSender preparingSender;
   private final WriteCoordinator coordinator;
   private final LeaderForwarder forwarder;
   private final WriteEndpoints endpoints;
@@ -43,7 +45,9 @@ public final class WriteModule implements Closeable {
             metadata::getState,
             budgets.forwardedWrites,
             executors);
-    coordinator = new WriteCoordinator(nodeName, metadata, sender, budgets, executors);
+    preparingSender =
+        new PreparingSender(nodeName, sender, transport, metadata::getState, budgets, executors);
+    coordinator = new WriteCoordinator(nodeName, metadata, preparingSender, budgets, executors);
     forwarder =
         new LeaderForwarder(
             coordinator, metadata, transport, refresher, budgets.writeItems, executors);
@@ -82,6 +86,7 @@ public final class WriteModule implements Closeable {
   public void close() {
     reporter.close();
     coordinator.close();
+    preparingSender.close();
     sender.close();
   }
 }

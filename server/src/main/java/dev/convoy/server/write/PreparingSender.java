@@ -1,0 +1,73 @@
+package dev.convoy.server.write;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
+import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Passes writes on, and uses them to prepare this node and its peers for a change of primary. */
+public final class PreparingSender implements PrimarySender, Closeable {
+  private final String nodeName;
+  private final PrimarySender sender;
+  private final Supplier<ClusterState> getState;
+  private final StandbyConnections connections;
+  private final ScheduledExecutorService warmUpThread;
+  private final PrimaryWarmUp warmUp;
+
+  public PreparingSender(
+      String nodeName,
+      PrimarySender sender,
+      Transport transport,
+      Supplier<ClusterState> getState,
+      HeapBudgets budgets,
+      NodeExecutors executors) {
+    this.nodeName = nodeName;
+    this.sender = sender;
+    this.getState = getState;
+    connections =
+        new StandbyConnections(address -> transport.openConnection(address, Action.SHARD_WRITE));
+    warmUpThread = executors.createScheduler("write-warm-up");
+    warmUp =
+        new PrimaryWarmUp(
+            getState,
+            task -> {
+              var _ =
+                  warmUpThread.schedule(
+                      task, PrimaryWarmUp.SAMPLE_DURATION.toNanos(), TimeUnit.NANOSECONDS);
+            });
+    if (!budgets.isProductionSize()) {
+      warmUp.finish();
+    }
+  }
+
+  @Override
+  public CompletableFuture<List<ShardWriteResponse>> send(
+      NodeInfo node, List<ShardWrite> writes, Duration timeout) {
+    CompletableFuture<List<ShardWriteResponse>> responses = sender.send(node, writes, timeout);
+    ClusterState state = getState.get();
+    connections.onWriteSent(state, node.getName(), writes.getFirst().shardId(), System.nanoTime());
+    if (node.getName().equals(nodeName)) {
+      warmUp.finish();
+    } else if (state.nodes().getOrDefault(nodeName, NodeInfo.getDefaultInstance()).getHoldsData()) {
+      warmUp.offerWrites(writes);
+    }
+    return responses;
+  }
+
+  @Override
+  public void close() {
+    warmUp.finish();
+    warmUpThread.shutdown();
+  }
+}
