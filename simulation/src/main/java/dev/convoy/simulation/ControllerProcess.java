@@ -78,6 +78,7 @@ final class ControllerProcess {
             (current, update, _, _) -> SimulatedMappings.mergeJson(current, update),
             world.scheduler.random.split());
 
+    controller.migratesState = world.isUpgraded;
     region.controllerLoops.add(loop);
     if (region.getState().version() == 0
         && world.scenario.faults().contains(Scenario.Fault.UPGRADE)) {

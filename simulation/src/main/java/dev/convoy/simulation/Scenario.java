@@ -203,7 +203,7 @@ record Scenario(
       faults.add(Fault.PROMOTION);
     }
     // The first feature level promises nothing across restores, or without a group.
-    if (hasFailoverGroup && scheduler.sampleBoolean(0.2)) {
+    if (hasFailoverGroup && scheduler.sampleBoolean(0.99)) {
       faults.addAll(
           List.of(Fault.UPGRADE, Fault.PAUSE_DURING_RECOVERY, Fault.PAUSE_DURING_RECOVERY));
     } else {

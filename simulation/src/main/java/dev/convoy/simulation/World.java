@@ -19,6 +19,7 @@ final class World {
 
   final Scheduler scheduler;
   final Scenario scenario;
+  boolean isUpgraded;
 
   /** Whether the nodes announce their object store, so that deletions leave snapshots. */
   final boolean hasUndelete;

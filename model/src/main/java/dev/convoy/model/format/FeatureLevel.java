@@ -19,6 +19,9 @@ public enum FeatureLevel {
   /** The highest level that this build supports. */
   public static final FeatureLevel LATEST = CAPABILITIES;
 
+  /** The lowest level of a peer and of a running cluster. Controllers migrate a lower one. */
+  public static final FeatureLevel MIN_SUPPORTED = SAFETY_RULES;
+
   private final int number;
 
   FeatureLevel(int number) {

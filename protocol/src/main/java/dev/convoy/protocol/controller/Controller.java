@@ -69,6 +69,10 @@ public final class Controller {
   private final Retention retention;
   private final RetainedDeletions retainedDeletions;
   private final ShardExpiry shardExpiry;
+
+  /** False while the simulator imitates the first release. */
+  public boolean migratesState = true;
+
   private CatalogBudget catalogBudget = CatalogBudget.UNLIMITED;
 
   /** Resumes from {@code state}. If that is empty, the first delta creates the cluster. */
@@ -117,6 +121,9 @@ public final class Controller {
   /** Runs {@code change} atomically: if it throws, the state is as before. */
   public void update(long nowMillis, Consumer<Transaction> change) {
     clock.updateTransaction(transaction, nowMillis);
+    if (migratesState) {
+      transaction.runAtomically(nowMillis, CatalogMigration::migrateState);
+    }
     transaction.runAtomically(nowMillis, change);
   }
 

@@ -18,13 +18,13 @@ import java.util.stream.Collectors;
  * release moved the existing local indices to a copy, and left later ones to the leader's policy.
  * The copy still shows how long local data was meant to be kept.
  */
-final class LocalPolicyRepair {
+public final class LocalPolicyRepair {
   private static final Pattern COPY_NAME = Pattern.compile("(.+)-local-\\d+");
 
   private LocalPolicyRepair() {}
 
   /** Does nothing once the upgrade has ended, so that a user can then name the shorter policy. */
-  static void restoreRetention(Transaction transaction) {
+  public static void restoreRetention(Transaction transaction) {
     if (FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
       return;
     }
