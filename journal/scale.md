@@ -198,3 +198,43 @@ The questions, which one machine's disk and cores cannot answer:
 
 1. Does a follower that is 540 million operations behind, with expired leases, become fresh within 10 minutes over 2 Gbit/s? That rebuild has never finished at this size.
 2. Do twenty search replicas join a shard of 10 GB at 80% of a 4 Gbit/s store, with p99 within 1.2 times in every 30 s?
+
+Both ran once, on ade1dda2 with TLS and ZGC, for 170 core-hours together. No answer was wrong in 1.0 million searches.
+
+### The rebuild
+
+Home had 24 data nodes and the follower 21, all of 4 cores, 16 GB and 8 GiB heaps. Each store was MinIO on five machines. The link had 140 ms and 2 Gbit/s. The leases lasted 5 minutes and the pause 14.
+The follower resumed **549 million operations** behind, in 3,123 shards, under 300,000 events/s and 1,000 searches/s.
+
+| Seconds after the resume | Stale shards | Cross-region GB |
+|---|---|---|
+| 219 | 595 | 47, at 86% of the link |
+| 273 | One driver's 100 streams were fresh | |
+| 368 | 65, all with one primary | 57 |
+| 537 | 60 | |
+| 630, when the load ended | Some | |
+| 666 at the latest | 0 | |
+
+**The line is missed:** the follower was not fresh within 10 minutes. It refused fresh reads until then, and all 9,378 copies ended with the leader's digests, which this size had never reached.
+The medians of the leader's 5 s p99 acknowledgements rose from 84-120 ms to 136-159, which is 1.3 to 1.6 times against a goal of 1.2. Its primaries then also packed and sent the live history, and their threads' queueing went from 8% to 14%.
+
+The link would have allowed 230 s. The rest was one fault. **The follower's nodes read 10 TB from their disks,** up to 745 GB each and 2.8 GB/s, for 12 GB of segments and 50 searches a second each. Unsealed segments were
+mapped without advice, and these machines read 8 MB ahead of a page fault. Once the data exceeded the 4.5 GB of page cache, each random read evicted what the next one needed. Flushes crawled, and the last steps of each rebuild
+queued three times behind all flushes. Searches got p99s of 26 to 49 s. The same read-ahead had shown in the first run of twenty replicas, where it was changed on the machines and not in the product.
+A profiler ran for 6 s on the slowest node, and two thread dumps were taken there.
+
+`GET /_ccr/stats` reported a lag of 23,395 operations at the resume, because a stale shard counted 0.
+
+### Twenty replicas
+
+Three voters of 8 cores held a shard of 100 million events and 8.5 GiB, under 20,000 events/s and 400 searches/s. Twenty nodes of 4 cores downloaded it in 403 s, which is 91% of the store's 4 Gbit/s.
+They began to serve within 43 s of each other, and no search failed. The staleness stayed under 1.4 s.
+
+| Median of the 5 s p99s, ms | Before, 130 s | Download, 365 s | Start of serving, 60 s | Afterwards, 285 s |
+|---|---|---|---|---|
+| Search | 24 | 33 | 48 | 41 |
+| Range of that over 30 s windows | 20-50 | 15-123 | 26-60 | 15-80 |
+| Acknowledgement | 54 | 74 | 116 | 83 |
+
+The goal of 1.2 times is **not shown**. The step of five times at the start of serving is gone, but this run cannot resolve 20%: the host took up to five of one voter's eight cores, and that
+correlates with the search p99 at 0.76. The quiet intervals of every phase had the same 14 to 18 ms.

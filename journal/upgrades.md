@@ -53,7 +53,7 @@ The versions were assigned afterwards, so all three builds call themselves 0.1.0
 
 ## Beside nodes older than 0.3.0
 
-A rolling upgrade to 0.4.0 starts from 0.3.0, so the manual no longer describes these mixed clusters.
+These notes apply to an upgrade to 0.3.0. A node of 0.4.0 refuses such peers.
 
 [The catalog lease](../docs/controller.md#the-catalog-lease) needs no level. It holds for each upgraded node while the controllers' leader is upgraded.
 Until then, an upgraded node serves for up to 3 s after that leader's last answer.
@@ -67,3 +67,32 @@ targets were deleted.
 
 While a node of 0.1.0 leads the controllers, it applies policies by its own wall clock. Until every node of the leader's cluster is upgraded from 0.1.0, a create
 is checked only against the retry window. A controller of 0.1.0 refuses an upgraded directory with the message that `raft` was created with other names.
+
+| Level | Added |
+|---|---|
+| 2 | The rules for restored clusters, merges by origin, catalog changes that survive a failover, forwarded writes, and changes of the controller set |
+| 3 | Handovers by impaired nodes, branches of their own for the local writes of followers, writes that wait for a tail, the records that merge events, pinned mappings and page numbers for scrolls, and aliases in queries on `_index` |
+
+## Deleting the levels below 3
+
+About 130 conditions in 90 files asked whether level 2 or 3 was active. They served mixed clusters, and also the time after an upgrade with a stop, in which
+the new code ran at the stored level until the leader had heard from every member. With one member down, that time has no limit.
+
+| Option | For | Against |
+|---|---|---|
+| Keep the stored level, and make the rules unconditional | No migration | A cluster could run the rules of level 3 for ever on a state without incarnations or epoch records. No release has tested that combination |
+| Wait at the start until every member has announced its level | The level rises as before | A follower could not start while its leader is dark |
+| Each cluster migrates its own state in its controller's first transaction, and refuses older peers (chosen) | No code ever sees a level below 3 | Clusters now reach the level in any order, a deposed leader and a follower without its leader among them |
+
+Raft runs over the same transport, so the refusal covers it: a node that is upgraded alone joins nothing and changes no shard.
+
+`CatalogMigration` does what used to happen as the level rose: the repair of local policies, a fresh snapshot for a partial catalog, and the first incarnation and epoch record.
+One step is new. A follower of 0.1.0 lists no members, and would have forgotten its former leader if it was promoted before its first poll. It now lists all remote clusters.
+
+The new order needed a test, but the simulator can produce a state of level 1 only while the old conditions exist. The commit "Migrate a state below level 3 at the controller's start" therefore has both.
+In it, three regions run at level 1 through failovers, all stop in whatever state they are, and each starts with the migration up to 60 s later. Of 1,216 such runs, 13 failed, all alike:
+a migrated follower that did not know its leader's UUID yet forwarded a write with an empty one, and a node without a state accepted it as its own. An empty UUID is now refused, and all 13 pass with that.
+No run lost a write. These runs had a failover group and no restore, since level 1 promised nothing otherwise.
+
+**The cost.** The simulator's upgrade now goes from level 3 to 4, so it no longer produces the data of levels 1 and 2 that merges must still understand. Unit tests, `ReleasedDataTest` and `UpgradeWithStop` cover that data.
+Seven scripts and one system test of mixed clusters were deleted with the code that they tested.

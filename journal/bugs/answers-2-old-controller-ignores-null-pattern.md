@@ -8,4 +8,6 @@ Status: fixed
 - **Cause.** `RetentionCommandValidator` knew only the key `index.lifecycle.name`. The check for unknown null keys ran only in the controller.
 - **Fix.** Below feature level 3, the submitting node runs that check too.
 - **Cost.** No cost.
-- **Script.** `system-tests/cases/operator/answers_2_old_controller_ignores_null_pattern.py`
+- **Script.** answers_2_old_controller_ignores_null_pattern.py (deleted)
+
+Since 0.4.0, a node refuses every peer below feature level 3, so this cannot occur, and the fix and its tests are [deleted](../upgrades.md#deleting-the-levels-below-3). `UpgradeWithStop` tests the refusal.

@@ -33,4 +33,6 @@ None found.
 ## Tests
 
 `DamageDirectoryTest` and
-`system-tests/cases/journal/diskcheck_4_rollback_deletes_files_left_in_place.py`, with 034bf420 as `CONVOY_PREVIOUS`.
+diskcheck_4_rollback_deletes_files_left_in_place.py (deleted), with 034bf420 as `CONVOY_PREVIOUS`.
+
+Since 0.4.0, a node refuses every peer below feature level 3, so this cannot occur, and the fix and its tests are [deleted](../upgrades.md#deleting-the-levels-below-3). `UpgradeWithStop` tests the refusal.

@@ -7,4 +7,6 @@ Status: fixed
 - **Cause.** Ratis sends heartbeats at half the leader's own election timeout, which is now 750 ms. A follower of 034bf420 times out after 600 to 900 ms.
 - **Fix.** Below feature level 3, the leader sends a heartbeat to a follower that has had no request for 200 ms.
 - **Cost.** None once the level has risen.
-- **Script.** `system-tests/cases/operator/election_5_old_controllers_depose_upgraded_leader.py`
+- **Script.** election_5_old_controllers_depose_upgraded_leader.py (deleted)
+
+Since 0.4.0, a node refuses every peer below feature level 3, so this cannot occur, and the fix and its tests are [deleted](../upgrades.md#deleting-the-levels-below-3). `UpgradeWithStop` tests the refusal.

@@ -10,4 +10,6 @@ Status: fixed
 - **Limit.** While the leader's cluster has a node of the first release, it behaves like that release: such a node neither sends nor answers these checks.
 - **Cost.** Until the level rises, each create with an id checks every generation of its stream.
 - **Tests.** `BulkWriteTest.createChecksEveryGenerationOnceTheNodesOfItsClusterAreUpgraded` and
-  `system-tests/cases/journal/journal_16_replay_duplicated_during_upgrade.py`.
+  journal_16_replay_duplicated_during_upgrade.py (deleted).
+
+Since 0.4.0, a node refuses every peer below feature level 3, so this cannot occur, and the fix and its tests are [deleted](../upgrades.md#deleting-the-levels-below-3). `UpgradeWithStop` tests the refusal.

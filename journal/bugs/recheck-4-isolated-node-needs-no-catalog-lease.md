@@ -15,4 +15,6 @@ Status: fixed
 - **Same mistake.** The announcement of an epoch is still waived under an old leader, but a write needs the lease as well.
 - **Cost.** An upgraded node stops serving after 3 s without a Raft leader of the old release, as it does after 4 s otherwise.
 - **Test.** `CatalogLeasesTest.answerOfARaftLeaderThatGrantsNoLeaseCountsAsOneThatExpires` replaces a test that expected the lease to last without limit.
-- **Script.** `system-tests/cases/operator/recheck_4_isolated_node_needs_no_catalog_lease.py`
+- **Script.** recheck_4_isolated_node_needs_no_catalog_lease.py (deleted)
+
+Since 0.4.0, a node refuses every peer below feature level 3, so this cannot occur, and the fix and its tests are [deleted](../upgrades.md#deleting-the-levels-below-3). `UpgradeWithStop` tests the refusal.

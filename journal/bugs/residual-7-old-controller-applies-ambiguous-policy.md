@@ -11,4 +11,6 @@ Status: fixed
 - **Same mistake.** An old controller still applies such a policy if it was stored earlier or put through an old node, and ignores a null in a template.
   That is [residual-9](residual-9-fixes-wait-for-upgrade.md).
 - **Cost.** Until the level rises, a creation whose null would remove a template's policy gets 400.
-- **Script.** `system-tests/cases/operator/residual_7_old_controller_applies_ambiguous_policy.py`
+- **Script.** residual_7_old_controller_applies_ambiguous_policy.py (deleted)
+
+Since 0.4.0, a node refuses every peer below feature level 3, so this cannot occur, and the fix and its tests are [deleted](../upgrades.md#deleting-the-levels-below-3). `UpgradeWithStop` tests the refusal.

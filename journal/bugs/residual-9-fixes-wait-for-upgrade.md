@@ -4,6 +4,8 @@ Status: open
 
 **This is a limit of the design.** Old nodes run old code, which no later release can change.
 
+Since 0.4.0, only nodes of 0.3.0 can run beside upgraded ones. The cases below are from the upgrade to 0.3.0.
+
 - **Kind.** Lost data and wrong answers. Found by a model's reading of the fixed bugs, and then shown on real processes for one of them.
 - **Conditions.** The feature level is below 3, or a controller of an earlier release leads Raft.
 - **Cause.** Old nodes would misread the new messages and formats. Feature level 3 enables a follower's own branch
@@ -18,4 +20,4 @@ Status: open
 - **Why no fix is possible.** An old node or controller runs released code. An upgraded node can only refuse what an old one would get wrong, as in
   [residual-7](residual-7-old-controller-applies-ambiguous-policy.md). Here that means refusing scrolls, writes and failovers, which a rolling upgrade must serve.
 - **Second reading.** A model agrees where an old node takes part. A fix that involves only upgraded nodes could be enabled earlier, so the argument shows that some of these bugs must remain, not each.
-- **Script.** `system-tests/cases/operator/residual_9_fixes_wait_for_upgrade.py` shows search-7.
+- **Script.** `system-tests/cases/operator/residual_9_fixes_wait_for_upgrade.py` shows a truncated bulk that a node of 0.3.0 accepts.

@@ -1,33 +1,37 @@
-"""An upgraded node still has search-7 while another node runs the last release.
+"""A node of the last release keeps that release's bugs while the others are upgraded.
 
-Promise: the pages of a scroll hold exactly its snapshot, also if the client repeats a request.
-Steps: upgrade one of three nodes. Scroll 50 documents through it, discard the third page, and repeat its request.
-Expected: 50 documents. Actual: 40.
+Promise: a bulk that gets 200 has a result for each of its events.
+Steps: upgrade two of three nodes. Send the third a gzip bulk of 20,000 events whose second half is cut off.
+Expected: 400, and no event. Actual: 200, and the events before the cut.
 --control upgrades every node.
 """
+import gzip
+import json
 import os
+import urllib.error
+import urllib.request
 
-from _operations import IS_CONTROL, get_feature_level, run_case, store_events
-from _upgrade import start_mixed_cluster, upgrade_nodes
+from _operations import IS_CONTROL, run_case, start_nodes, wait_for_green
+from _upgrade import upgrade_nodes
 
-from common import call_api, wait_until
+EVENT_COUNT = 20_000
 
 
 def run_scenario(deployment):
-    nodes = start_mixed_cluster(deployment, os.environ["CONVOY_LAST_RELEASE"])
-    port = nodes[0].port
-    if IS_CONTROL:
-        upgrade_nodes(nodes[1:])
-        wait_until(lambda: (get_feature_level(port) or 0) >= 3, 60, "feature level 3")
-    store_events(port, "orders", range(50))
-    call_api(port, "POST", "/orders/_refresh")
-    page, hit_count = call_api(port, "POST", "/orders/_search?scroll=1m", {"size": 10, "sort": "serial"}), 0
-    while page["hits"]["hits"]:
-        hit_count += len(page["hits"]["hits"])
-        for _ in range(2 if hit_count == 20 else 1):
-            response = call_api(port, "POST", "/_search/scroll", {"scroll": "1m", "scroll_id": page["_scroll_id"]})
-        page = response
-    return hit_count != 50, f"the scroll returned {hit_count} of 50 documents at feature level {get_feature_level(port)}"
+    nodes = deployment.create_nodes(3, 3)
+    start_nodes(nodes, os.environ["CONVOY_LEVEL_3_RELEASE"])
+    wait_for_green(nodes[0].port)
+    upgrade_nodes(nodes if IS_CONTROL else nodes[1:])
+    body = gzip.compress("".join(f'{{"create":{{}}}}\n{{"serial":{serial}}}\n' for serial in range(EVENT_COUNT)).encode())
+    headers = {"Content-Type": "application/x-ndjson", "Content-Encoding": "gzip"}
+    request = urllib.request.Request(f"http://127.0.0.1:{nodes[0].port}/orders/_bulk", body[: len(body) // 2], headers)
+    try:
+        with urllib.request.urlopen(request, timeout=60) as response:
+            return True, f"the bulk got 200 with {len(json.load(response)['items'])} of {EVENT_COUNT} items"
+    except urllib.error.HTTPError as error:
+        if error.code != 400:
+            raise
+        return False, f"the bulk got 400: {error.read()[:200]}"
 
 
 run_case(run_scenario)

@@ -47,9 +47,7 @@ public interface ShardWriter {
    */
   Preparation prepareMerge(Consumer<MergeWriter> step, IndexInfo index) throws IOException;
 
-  /**
-   * Parses later documents by the rules of {@code level}, except in a branch of the initial level.
-   */
+  /** Lets tests log documents by the rules of an earlier release, which copies must still apply. */
   void setFeatureLevel(FeatureLevel level);
 
   /**

@@ -1,6 +1,5 @@
 package dev.convoy.model;
 
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 
@@ -39,7 +38,7 @@ public record Branch(long epoch, long incarnation) implements Comparable<Branch>
    * offset that depends on its first UUID. The result thus rises with the stored incarnation.
    */
   public static long getLocalIncarnation(ClusterInfo cluster) {
-    if (cluster.getIncarnation() == 0 || !FeatureLevel.SAFETY_RULES.isActive(cluster)) {
+    if (cluster.getIncarnation() == 0) {
       return cluster.getIncarnation();
     }
     return cluster.getIncarnation() + getLocalOffset(cluster) + cluster.getLocalIncarnationShift();

@@ -74,7 +74,7 @@ public record CheckpointToken(
           "[min_checkpoint] is not the [_checkpoint] of a write response: "
               + malformed.getMessage());
     }
-    return builder.build(/* usesMarks= */ true);
+    return builder.build();
   }
 
   @Override
@@ -224,12 +224,9 @@ public record CheckpointToken(
       hasUnmergedDeletes |= token.hasUnmergedDeletes;
     }
 
-    /** Returns a token of version 1 unless {@code usesMarks} is set. */
-    public CheckpointToken build(boolean usesMarks) {
+    public CheckpointToken build() {
       Map<ShardId, Long> ends = Collections.unmodifiableMap(committedEnds);
-      if (!usesMarks) {
-        return new CheckpointToken(epoch, ends);
-      }
+
       List<IndexOrigin> origins = new ArrayList<>(catalogVersions.size());
       catalogVersions.forEach((branch, version) -> origins.add(branch.createOrigin(version)));
       return new CheckpointToken(

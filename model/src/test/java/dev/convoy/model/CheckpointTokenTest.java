@@ -80,7 +80,7 @@ class CheckpointTokenTest {
       var builder = new CheckpointToken.Builder(1);
       builder.addToken(createToken(new Branch(1, Branch.MIN_INCARNATION), 1));
       builder.addIndexOrigin(origin);
-      text.add(builder.build(/* usesMarks= */ true).toString());
+      text.add(builder.build().toString());
     }
 
     assertThat(CheckpointToken.parse(text.toString()).indexOrigins())
@@ -90,6 +90,6 @@ class CheckpointTokenTest {
   private static CheckpointToken createToken(Branch branch, long end) {
     var builder = new CheckpointToken.Builder(branch.epoch());
     builder.addShard(FIRST, branch, end);
-    return builder.build(/* usesMarks= */ true);
+    return builder.build();
   }
 }

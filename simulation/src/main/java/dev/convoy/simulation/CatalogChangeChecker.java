@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -77,8 +76,7 @@ final class CatalogChangeChecker {
 
   /** Returns false for a cluster that booted empty and has yet to join, whose changes are void. */
   boolean isChecked(ClusterInfo cluster) {
-    return cluster.getCatalog().getLineage().equals(lineage)
-        && FeatureLevel.BRANCHES.isActive(cluster);
+    return cluster.getCatalog().getLineage().equals(lineage);
   }
 
   /** Records a change that {@code process} has just applied, and returns its acknowledgement. */

@@ -8,7 +8,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.ControllerHeartbeat;
@@ -78,13 +78,14 @@ final class ControllerProcess {
             (current, update, _, _) -> SimulatedMappings.mergeJson(current, update),
             world.scheduler.random.split());
 
-    controller.migratesState = world.isUpgraded;
     region.controllerLoops.add(loop);
     if (region.getState().version() == 0
         && world.scenario.faults().contains(Scenario.Fault.UPGRADE)) {
       controller.update(
           loop.getWallTimeMillis(),
-          transaction -> transaction.updateCluster(ClusterInfo.Builder::clearFeatureLevel));
+          transaction ->
+              transaction.updateCluster(
+                  cluster -> cluster.setFeatureLevel(FeatureLevel.MIN_SUPPORTED.getNumber())));
     }
     failover = new FailoverHost(this, isBoot);
     if (!region.restoredUuid.isEmpty()) {

@@ -66,10 +66,6 @@ final class FaultInjector {
       Machine backedUp = scheduler.sampleElement(region.machines);
       backedUp.backup = backedUp.disk.createSnapshot();
     }
-    if (scenario.faults().contains(Fault.UPGRADE)) {
-      upgradeWithStop(scenario.maxFaultNanos());
-      scheduler.runFor(scenario.maxFaultNanos());
-    }
     scheduler.trace("FAULT", () -> "all faults end");
     while (!pendingRepairs.isEmpty()) {
       pendingRepairs.removeFirst().run();
@@ -204,7 +200,7 @@ final class FaultInjector {
       case PAUSE_DURING_RECOVERY -> regionFaults.recoverBesidePausedFollower();
       case FORCED_PROMOTION -> regionFaults.forcePromotion(region);
       case ACCEPTED_LOSS -> Runbook.acceptLoss(world);
-      case UPGRADE -> upgradeWithStop(durationNanos);
+      case UPGRADE -> Runbook.raiseFeatureLevel(world);
     }
   }
 
@@ -241,18 +237,6 @@ final class FaultInjector {
         host -> host.region.equals(name),
         host -> !host.region.equals(name) && !host.region.equals(reachable),
         outageNanos);
-  }
-
-  /** Stops all regions in whatever state they are, and starts each at its own time. */
-  private void upgradeWithStop(long durationNanos) {
-    if (!world.isUpgraded) {
-      world.isUpgraded = true;
-      world.countEvent("upgrades with a stop");
-      for (Region region : world.regions) {
-        regionFaults.restart(
-            region, random.nextLong(random.nextBoolean() ? durationNanos : 60 * SECOND));
-      }
-    }
   }
 
   /** The region's pending writes commit after it was replaced, and before it hears of that. */

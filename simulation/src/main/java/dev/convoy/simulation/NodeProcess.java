@@ -108,10 +108,8 @@ final class NodeProcess implements ReplicationHost {
   }
 
   private void confirmBoot(BootValidator validator) {
-    Command confirmation = validator.getBootRecord().createConfirmation(getState().cluster());
-    if (confirmation == null) {
-      restoreCopies(validator);
-    } else if (replication == null) {
+    Command confirmation = validator.getBootRecord().createConfirmation();
+    if (replication == null) {
       metadata.submitCommand(confirmation, () -> restoreCopies(validator));
       loop.schedule(CONFIRMATION_RETRY_NANOS, () -> confirmBoot(validator));
     }

@@ -59,8 +59,7 @@ final class Operator {
   void createIndices(Region region) {
     var settings = new TreeMap<String, String>();
     settings.put(IndexSettings.LEASE_PERIOD, world.scenario.retentionLeaseMillis() + "ms");
-    // The initial feature level refuses these settings, which leaves the forced compactions.
-    if (world.compactsHistory() && !world.scenario.faults().contains(Scenario.Fault.UPGRADE)) {
+    if (world.compactsHistory()) {
       settings.put(IndexSettings.SEAL_DELAY, "2s");
       settings.put(IndexSettings.ERASURE_DELAY, "2s");
     }

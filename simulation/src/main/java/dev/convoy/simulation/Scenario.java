@@ -202,8 +202,8 @@ record Scenario(
     if (!hasFailoverGroup) {
       faults.add(Fault.PROMOTION);
     }
-    // The first feature level promises nothing across restores, or without a group.
-    if (hasFailoverGroup && scheduler.sampleBoolean(0.99)) {
+
+    if (hasFailoverGroup && scheduler.sampleBoolean(0.2)) {
       faults.addAll(
           List.of(Fault.UPGRADE, Fault.PAUSE_DURING_RECOVERY, Fault.PAUSE_DURING_RECOVERY));
     } else {

@@ -113,7 +113,7 @@ final class SimulatedPrimary
     IndexInfo index = copy.getIndex();
     // Some generations stay unfinished for longer than they would be in the window.
     double reportProbability = index.getUuid() % 3 == 0 ? 0.002 : 0.3;
-    if (Generations.isReportDue(node.getState().cluster(), index, copy.shardId.shard())
+    if (Generations.isReportDue(index, copy.shardId.shard())
         && world.scheduler.sampleBoolean(reportProbability)) {
       History log = writer.findWritableLog();
       submitWrite(

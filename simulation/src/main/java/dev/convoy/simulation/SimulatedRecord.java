@@ -19,7 +19,6 @@ import dev.convoy.model.SourceObject;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventRules;
@@ -88,7 +87,7 @@ final class SimulatedRecord implements MergeWriter {
     eventRules =
         OutstandingTails.createEventRules(
             copy.node.getState(), index, copy.getPlacement(), /* mayDelete= */ true);
-    guardsConditions = FeatureLevel.SAFETY_RULES.isActive(cluster) && !precedesJoin;
+    guardsConditions = !precedesJoin;
     mapping = SimulatedMappings.parseTypes(index);
     mapping.putAll(log.mapping);
   }

@@ -19,7 +19,6 @@ final class World {
 
   final Scheduler scheduler;
   final Scenario scenario;
-  boolean isUpgraded;
 
   /** Whether the nodes announce their object store, so that deletions leave snapshots. */
   final boolean hasUndelete;

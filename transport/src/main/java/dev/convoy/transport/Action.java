@@ -26,8 +26,7 @@ public enum Action {
   TAIL_FETCH(17, Purpose.FOLLOWING, true),
   FORK_FETCH(18, Purpose.FOLLOWING, true),
   REPAIR_FETCH(96, Purpose.ADMINISTRATION, false),
-  /** Only the first release sends or answers it. */
-  PRIMARY_LOOKUP(19, Purpose.FORWARDING, false),
+
   RECORD_LOOKUP(45, Purpose.FORWARDING, false),
 
   SEARCH(20, Purpose.SEARCH, false),

@@ -2,6 +2,7 @@ package dev.convoy.transport;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.transport.OutboundConnection.ConnectionKey;
 import dev.convoy.transport.Transport.RequestHandler;
@@ -62,7 +63,7 @@ public final class NettyTransport implements Transport, Closeable {
   private final Map<ConnectionKey, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final Set<ConnectionKey> unreachableKeys = ConcurrentHashMap.newKeySet();
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
-  private volatile int minPeerFeatureLevel;
+  private volatile int minPeerFeatureLevel = FeatureLevel.MIN_SUPPORTED.getNumber();
   private volatile boolean closed;
 
   /** Starts listening. Requests for an action without a handler yet fail as not delivered. */
@@ -112,7 +113,7 @@ public final class NettyTransport implements Transport, Closeable {
 
   /** Refuses new connections with nodes that do not support {@code level}. */
   public void setMinPeerFeatureLevel(int level) {
-    minPeerFeatureLevel = level;
+    minPeerFeatureLevel = Math.max(level, FeatureLevel.MIN_SUPPORTED.getNumber());
   }
 
   public TrafficCounters getTraffic() {
@@ -197,7 +198,7 @@ public final class NettyTransport implements Transport, Closeable {
   void checkFeatureLevel(Handshake handshake) {
     if (handshake.featureLevel() < minPeerFeatureLevel) {
       throw new UnsupportedFormatException(
-          "node [%s] of cluster [%s] supports feature level %d, but this cluster is at level %d; upgrade that node"
+          "node [%s] of cluster [%s] supports feature level %d, but this node requires level %d; upgrade that node"
               .formatted(
                   handshake.sender().node(),
                   handshake.sender().cluster(),

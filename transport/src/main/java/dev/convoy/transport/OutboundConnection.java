@@ -1,7 +1,6 @@
 package dev.convoy.transport;
 
 import dev.convoy.model.CorruptDataException;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.transport.Action.Purpose;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -154,7 +153,7 @@ final class OutboundConnection extends Connection {
     ticksAwaitingInput = 0;
     if (stripe != null) {
       stripe.sendFragments();
-    } else if (stripeId != 0 && handshake.featureLevel() >= FeatureLevel.BRANCHES.getNumber()) {
+    } else if (stripeId != 0) {
       // The first fragment takes this connection, and so follows the whole messages in its queue.
       stripe = new StripeSender(this);
     }

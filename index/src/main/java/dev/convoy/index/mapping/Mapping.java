@@ -8,7 +8,6 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.format.Capability;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -198,29 +197,13 @@ public final class Mapping {
     Normalizers.checkDefined(root);
   }
 
-  /**
-   * Throws a 400 if the mapping has a type, a date format or a dynamic template that some node of
-   * {@code cluster} cannot read.
-   */
+  /** Throws a 400 if the mapping has a type that some node of {@code cluster} cannot read. */
   public void checkFeatureLevel(ClusterInfo cluster) {
     if (!Capability.EXPORTED_TEMPLATES.isActive(cluster)) {
       checkEarlierTypes(root);
       root.path("dynamic_templates")
           .forEach(named -> named.forEach(template -> checkEarlierTypes(template.path("mapping"))));
     }
-    if (!FeatureLevel.SAFETY_RULES.isActive(cluster)) {
-      root.path("dynamic_templates")
-          .forEach(named -> named.forEachEntry(Mapping::checkUnexpandedTemplate));
-    }
-    if (FeatureLevel.BRANCHES.isActive(cluster)) {
-      return;
-    }
-    for (MappedField field : fields) {
-      checkInitialFormat(field.dateFormat().getPattern());
-    }
-    root.path("dynamic_templates").findValues("format").stream()
-        .filter(JsonNode::isString)
-        .forEach(format -> checkInitialFormat(format.stringValue()));
   }
 
   /** Returns a parameter of a leaf field's definition, or a missing node. */
@@ -373,20 +356,6 @@ public final class Mapping {
             == DeclaredType.HALF_FLOAT
         ? new Rounding.Half()
         : Rounding.NONE;
-  }
-
-  private static void checkUnexpandedTemplate(String name, JsonNode template) {
-    if (DynamicRules.findUnexpandedError(template) != null) {
-      throw ConvoyException.illegalArgument(
-          "dynamic template [" + name + "] is not available until every node has been upgraded");
-    }
-  }
-
-  private static void checkInitialFormat(String pattern) {
-    if (!DateFormat.splitPattern(pattern).stream().allMatch(DateSyntaxCompiler::isInitial)) {
-      throw ConvoyException.illegalArgument(
-          "format [" + pattern + "] is not available until every node has been upgraded");
-    }
   }
 
   /** Returns this instance if nothing changes. Existing fields keep their ordinals. */

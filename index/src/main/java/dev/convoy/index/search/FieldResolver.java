@@ -14,8 +14,6 @@ import dev.convoy.index.search.query.QuerySize;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,8 +38,8 @@ public final class FieldResolver {
   private final FieldDefinitions definitions;
   private final Set<String> resolvedNames = new HashSet<>();
 
-  private FieldResolver(List<Mapping> newestFirst, boolean usesKeywordText) {
-    this.definitions = new FieldDefinitions(usesKeywordText);
+  private FieldResolver(List<Mapping> newestFirst) {
+    this.definitions = new FieldDefinitions(/* usesKeywordText= */ true);
     this.newestFirst = newestFirst;
   }
 
@@ -51,37 +49,23 @@ public final class FieldResolver {
    *
    * @param indices the target, with each stream's generations from the oldest to the newest
    */
-  public static SearchRequest resolveFields(
-      SearchRequest request, ClusterInfo cluster, List<IndexInfo> indices) {
-    if (!FeatureLevel.BRANCHES.isActive(cluster)) {
-      return request;
-    }
+  public static SearchRequest resolveFields(SearchRequest request, List<IndexInfo> indices) {
     for (IndexInfo index : indices) {
       if (!index.getMappingJson().equals(indices.getFirst().getMappingJson())) {
-        return resolveFields(
+        return resolveMappings(
             request,
-            indices.reversed().stream().map(IndexInfo::getMappingJson).distinct().toList(),
-            FeatureLevel.SAFETY_RULES.isActive(cluster));
+            indices.reversed().stream().map(IndexInfo::getMappingJson).distinct().toList());
       }
     }
     return request;
   }
 
-  /**
-   * Like the other overload, for the JSON of a target's distinct mappings. Requires {@link
-   * FeatureLevel#SAFETY_RULES}.
-   */
-  public static SearchRequest resolveFields(SearchRequest request, List<String> newestFirst) {
-    return resolveFields(request, newestFirst, true);
-  }
-
-  private static SearchRequest resolveFields(
-      SearchRequest request, List<String> newestFirst, boolean usesKeywordText) {
+  /** As {@link #resolveFields}, for the JSON of a target's distinct mappings. */
+  public static SearchRequest resolveMappings(SearchRequest request, List<String> newestFirst) {
     if (newestFirst.size() < 2) {
       return request;
     }
-    var resolver =
-        new FieldResolver(newestFirst.stream().map(Mapping::parse).toList(), usesKeywordText);
+    var resolver = new FieldResolver(newestFirst.stream().map(Mapping::parse).toList());
     resolver.resolveDateFormats();
     for (SortKey key : request.hits().sort()) {
       resolver.listDefinitions(key.field());

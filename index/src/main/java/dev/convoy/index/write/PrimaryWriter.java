@@ -61,7 +61,7 @@ public final class PrimaryWriter implements ShardWriter {
   private final RecordEncoder encoder;
   private final PreparedDocuments preparedDocuments;
   private Branch branch;
-  private FeatureLevel featureLevel = FeatureLevel.BRANCHES;
+  private FeatureLevel featureLevel = FeatureLevel.LATEST;
   private EventRules eventRules = EventRules.NONE;
 
   /** {@code decoder} must have scanned exactly the applied records. */

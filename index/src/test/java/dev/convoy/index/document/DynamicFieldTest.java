@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.write.InMemoryShard;
-import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.ClusterInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,13 +36,9 @@ class DynamicFieldTest {
         "{'type':'keyword','fields':{'typed':{'type':'{dynamic_type}'}}}",
         "{'type':'text','analyzer':'{name}'}"
       })
-  void templateThatIsValidOnlyWhenExpandedRequiresTheThirdLevel(String definition) {
+  void acceptsTemplateThatIsValidOnlyWhenExpanded(String definition) {
     useTemplate("*", definition);
     assertThat(indexDocument("{'english':1}")).contains("english=1");
-    shard.getMapping().checkFeatureLevel(createCluster(FeatureLevel.SAFETY_RULES));
-    assertThatThrownBy(
-            () -> shard.getMapping().checkFeatureLevel(createCluster(FeatureLevel.BRANCHES)))
-        .hasMessageContaining("until every node has been upgraded");
   }
 
   @Test
@@ -111,10 +105,6 @@ class DynamicFieldTest {
         toJson(
             "{'properties':{'%sa':{'type':'long','meta':%s}}}".formatted("a.".repeat(14), meta)));
     assertThat(indexDocument("{'n':1}")).containsExactly("n=1");
-  }
-
-  private static ClusterInfo createCluster(FeatureLevel level) {
-    return ClusterInfo.newBuilder().setFeatureLevel(level.getNumber()).build();
   }
 
   private void useTemplate(String detectedType, String definition) {

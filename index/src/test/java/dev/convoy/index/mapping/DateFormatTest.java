@@ -3,12 +3,9 @@ package dev.convoy.index.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.ClusterInfo;
 import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class DateFormatTest {
   /** The last column is what the first release indexed. An empty column stands for a rejection. */
@@ -51,20 +48,5 @@ final class DateFormatTest {
     assertThat(DateFormat.of(pattern).canParse(text)).isTrue();
     assertThatThrownBy(() -> DateFormat.of(pattern).parseInitialMillis(text))
         .hasMessageContaining(text);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "{'properties':{'a':{'type':'date','format':'date||week_date'}}}",
-        "{'properties':{'a':{'type':'date','format':'yyyy-mmm-dd'}}}",
-        "{'dynamic_templates':[{'a':{'mapping':{'type':'date','format':'epoch_micros'}}}]}"
-      })
-  void mappingThatAnOlderNodeCannotReadWaitsForTheUpgrade(String json) {
-    Mapping mapping = Mapping.parse(json.replace('\'', '"'));
-    mapping.checkFeatureLevel(
-        ClusterInfo.newBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber()).build());
-    assertThatThrownBy(() -> mapping.checkFeatureLevel(ClusterInfo.getDefaultInstance()))
-        .hasMessageContaining("until every node has been upgraded");
   }
 }

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.write.InMemoryShard;
-import dev.convoy.model.Json;
 import dev.convoy.model.WriteItem;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -269,14 +267,6 @@ final class GenerationIndependenceTest {
         new SearchableShard(diverged, shard.engine())
             .search("{'aggs':{'a':{'sum':{'field':'v'}}}}");
     assertThat(response.at("/aggregations/a/value").asDouble()).isEqualTo(2.5);
-  }
-
-  @Test
-  void requestIsUnchangedAtTheInitialFeatureLevel() throws IOException {
-    var request = SearchRequest.parse(Json.MAPPER.createObjectNode().put("sort", "v"), 0, null);
-    List<IndexInfo> indices = List.of(openShard("long").index(), openShard("float").index());
-    assertThat(FieldResolver.resolveFields(request, ClusterInfo.getDefaultInstance(), indices))
-        .isSameAs(request);
   }
 
   private static List<String> readPages(

@@ -21,8 +21,6 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -102,7 +100,6 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
     SearchRequest request =
         FieldResolver.resolveFields(
             SearchRequest.parse(Json.MAPPER.readTree(InMemoryShard.toJson(body)), NOW_MILLIS, null),
-            ClusterInfo.newBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber()).build(),
             nodes.stream()
                 .flatMap(List::stream)
                 .map(SearchableShard::index)

@@ -167,6 +167,7 @@ final class ZoneNameTest {
                 "{'properties':{'at':{'type':'date','format':'%s','ignore_malformed':%s}}}"
                     .formatted(FORMAT.getPattern(), ignoreMalformed)));
     shard.writer.enterBranch(new Branch(1, Branch.MIN_INCARNATION));
+    shard.writer.setFeatureLevel(FeatureLevel.BRANCHES);
     return shard;
   }
 

@@ -2,7 +2,6 @@ package dev.convoy.protocol.catalog;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.FollowScope;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.MetadataDelta;
 
 /** Removes from an exported catalog what is outside the reader's follow scope. */
@@ -25,7 +24,7 @@ final class CatalogFilter {
     limited
         .getClusterBuilder()
         .getCatalogBuilder()
-        .setHasLimitedScope(FeatureLevel.SAFETY_RULES.isActive(state.cluster()))
+        .setHasLimitedScope(true)
         .setPartial(true)
         .setSkipsIndices(true)
         .clearFollowedPatterns()

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.catalog;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.freeze.FrozenRanges;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
@@ -370,9 +369,7 @@ public final class CatalogPoller {
       if (digests != null) {
         request.setFrozenDigests(digests);
       }
-      if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
-        request.putAllSeenVersions(state.cluster().getCatalog().getSeenVersionsMap());
-      }
+      request.putAllSeenVersions(state.cluster().getCatalog().getSeenVersionsMap());
       return Upgrades.describeReader(state, request).build();
     }
 

@@ -8,7 +8,6 @@ import dev.convoy.model.LogLineage;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
@@ -55,7 +54,7 @@ public final class CompactionPlanner {
   public CompactionStep selectStep(ClusterState state, String nodeName, Copy copy, long forcedEnd) {
     ShardPlacement placement = state.shards().get(copy.shardId);
     IndexInfo index = state.indices().get(copy.shardId.indexUuid());
-    if (placement == null || index == null || !FeatureLevel.BRANCHES.isActive(state.cluster())) {
+    if (placement == null || index == null) {
       return IDLE;
     }
     StoredCommit commit = placement.getCommit();
@@ -102,7 +101,7 @@ public final class CompactionPlanner {
   public static boolean mayHaveWork(
       ClusterState state, String nodeName, ShardId shardId, long historyStart, long appliedEnd) {
     ShardPlacement placement = state.shards().get(shardId);
-    if (placement == null || !FeatureLevel.BRANCHES.isActive(state.cluster())) {
+    if (placement == null) {
       return false;
     }
     long storedStart = placement.getCommit().getHistoryStart();

@@ -70,10 +70,8 @@ public final class Controller {
   private final RetainedDeletions retainedDeletions;
   private final ShardExpiry shardExpiry;
 
-  /** False while the simulator imitates the first release. */
-  public boolean migratesState = true;
-
   private CatalogBudget catalogBudget = CatalogBudget.UNLIMITED;
+  private boolean isMigrated;
 
   /** Resumes from {@code state}. If that is empty, the first delta creates the cluster. */
   public Controller(
@@ -121,8 +119,9 @@ public final class Controller {
   /** Runs {@code change} atomically: if it throws, the state is as before. */
   public void update(long nowMillis, Consumer<Transaction> change) {
     clock.updateTransaction(transaction, nowMillis);
-    if (migratesState) {
+    if (!isMigrated) {
       transaction.runAtomically(nowMillis, CatalogMigration::migrateState);
+      isMigrated = true;
     }
     transaction.runAtomically(nowMillis, change);
   }

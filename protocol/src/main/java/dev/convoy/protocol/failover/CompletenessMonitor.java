@@ -1,13 +1,11 @@
 package dev.convoy.protocol.failover;
 
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.merge.TailSources;
-import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.HashMap;
 import java.util.List;
@@ -34,14 +32,13 @@ final class CompletenessMonitor {
   private List<String> grantors = List.of();
   private long epoch;
   private long firstGrantDeadlineNanos;
-  private long successorDeadlineNanos;
+
   private long trustedUntilNanos = Long.MIN_VALUE;
 
   /** A report whose catalog and tails were all merged by {@code mergedAtNanos}. */
   private record MergedReport(long round, long mergedAtNanos) {}
 
-  CompletenessMonitor(Leases leases, Peers peers, long nowNanos) {
-    successorDeadlineNanos = nowNanos + WriteLease.DURATION_NANOS;
+  CompletenessMonitor(Leases leases, Peers peers) {
     this.leases = leases;
     this.peers = peers;
   }
@@ -109,19 +106,6 @@ final class CompletenessMonitor {
         && !TailSources.isPending(transaction, member);
   }
 
-  /**
-   * Below {@link FeatureLevel#BRANCHES} there are no read leases, so a new controller asks first.
-   */
-  private boolean mayHaveSuccessor(ClusterInfo cluster, long nowNanos) {
-    if (Completeness.isTracked(cluster)
-        || Leadership.hasGroup(cluster)
-        || ClusterSettings.getRemoteSeeds(cluster).keySet().stream()
-            .allMatch(peers::hasAnsweredLastRequest)) {
-      successorDeadlineNanos = Long.MIN_VALUE;
-    }
-    return nowNanos < successorDeadlineNanos;
-  }
-
   /** A loss can be accepted before a running member has had the time to grant in a new epoch. */
   private boolean mayExcludeRunningMember(ClusterInfo cluster, long nowNanos) {
     return cluster.getLeadership().getLossAccepted()
@@ -131,8 +115,7 @@ final class CompletenessMonitor {
 
   private void updateFlag(Transaction transaction, long nowNanos) {
     ClusterInfo cluster = transaction.getCluster();
-    trustedUntilNanos =
-        mayHaveSuccessor(cluster, nowNanos) ? Long.MIN_VALUE : leases.getTrustedUntilNanos(cluster);
+    trustedUntilNanos = leases.getTrustedUntilNanos(cluster);
     boolean isMergeOutstanding = Completeness.isMergeOutstanding(transaction);
     if (Completeness.mayLackWrites(cluster)) {
       if (!isMergeOutstanding

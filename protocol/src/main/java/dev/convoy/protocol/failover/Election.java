@@ -1,7 +1,6 @@
 package dev.convoy.protocol.failover;
 
 import dev.convoy.model.Epochs;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
@@ -38,16 +37,12 @@ final class Election {
         Math.max(
             Math.max(cluster.getEpoch(), EpochProofs.getHighestEpoch(cluster)),
             Math.max(cluster.getFailover().getVotedEpoch(), highestVotedEpoch));
-    return FeatureLevel.BRANCHES.isActive(cluster) || Epochs.isPacked(highest)
-        ? Epochs.pack(Epochs.getNumber(highest) + 1, 0)
-        : highest + 1;
+    return Epochs.pack(Epochs.getNumber(highest) + 1, 0);
   }
 
   /** Gives {@code proposedEpoch} its random id. Votes are cast for the number alone. */
   static long drawEpoch(Transaction transaction, long proposedEpoch) {
-    return Epochs.isPacked(proposedEpoch)
-        ? Epochs.pack(Epochs.getNumber(proposedEpoch), transaction.getRandom().nextInt())
-        : proposedEpoch;
+    return Epochs.pack(Epochs.getNumber(proposedEpoch), transaction.getRandom().nextInt());
   }
 
   long getProposedEpoch() {

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.failover;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.FailoverMessage;
@@ -13,7 +12,6 @@ import dev.convoy.protocol.controller.leadership.LeaderRecords;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.leadership.RoleChanges;
-import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
@@ -53,17 +51,15 @@ public final class FailoverAgent {
    */
   public FailoverAgent(Transaction transaction, boolean isBoot, long nowNanos) {
     Completeness.trackLineage(transaction);
-    if (isBoot && FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
+    if (isBoot) {
       Boots.beginBoot(transaction, transaction.getPendingVersion() == 1);
       LeaderRecords.beginCheck(transaction);
-    } else if (isBoot) {
-      CatalogMarks.beginInitialMark(transaction);
     }
     bootWait = new BootWait(nowNanos);
     ownGrant = new OwnGrant(transaction.getCluster(), nowNanos);
     timer = new ElectionTimer(nowNanos);
     peers = new Peers(nowNanos);
-    completeness = new CompletenessMonitor(leases, peers, nowNanos);
+    completeness = new CompletenessMonitor(leases, peers);
   }
 
   /** Returns what the controller may promise once the last {@link #tick} is committed. */

@@ -54,7 +54,7 @@ final class WriteFence {
       return;
     }
     // The successor can catch up only after its own tail is merged, and the fence stops merges.
-    if (TailSources.isPending(transaction, request.getCluster()) && !takesOverUndrained(request)) {
+    if (TailSources.isPending(transaction, request.getCluster()) && !request.getForced()) {
       return;
     }
     beginIfAbsent(transaction, request.getCluster());
@@ -94,8 +94,7 @@ final class WriteFence {
    */
   boolean mayReleaseLease(ClusterInfo cluster, FailoverMessage voteRequest, long nowNanos) {
     trackVersion(cluster, nowNanos);
-    boolean isDrained =
-        voteRequest.getSwitchoverVersion() == version || takesOverUndrained(voteRequest);
+    boolean isDrained = voteRequest.getSwitchoverVersion() == version || voteRequest.getForced();
     return cluster.getFailover().getSwitchoverTarget().equals(voteRequest.getCluster())
         && isDrained
         && haveWritesStopped(nowNanos);
@@ -120,11 +119,6 @@ final class WriteFence {
   /** Nodes get no lease while the fence stands, so a full lease duration confirms it too. */
   private boolean haveWritesStopped(long nowNanos) {
     return confirmed || nowNanos - startNanos >= WriteLease.DURATION_NANOS;
-  }
-
-  /** The first release takes over after a timeout, as a forced successor does. */
-  private static boolean takesOverUndrained(FailoverMessage request) {
-    return request.getForced() || request.getClusterUuid().isEmpty();
   }
 
   private void trackVersion(ClusterInfo cluster, long nowNanos) {

@@ -118,8 +118,7 @@ final class DuplicateRemoval {
       }
       if (events.isEmpty()) {
         finishPage(batchEnd);
-      } else if (!FeatureLevel.BRANCHES.isActive(host.getState().cluster())) {
-        throw TailImport.createUpgradeError();
+
       } else if (scope == Scope.ALL_LEADERS && fencedEnd < batchEnd) {
         widenAndFence(contents, end, repeat);
         return;
@@ -394,12 +393,11 @@ final class DuplicateRemoval {
 
   private void removeEarlierCopies(MergeHost.Continuation next) throws IOException {
     Map<ShardId, RecordRequest.Builder> requests = new TreeMap<>();
-    boolean namesSurvivors = FeatureLevel.SAFETY_RULES.isActive(host.getState().cluster());
+
     for (Duplicate duplicate : pendingDuplicates) {
       ByteString laterHash = duplicate.later.record().source();
       DocumentRecord earlier = duplicate.earlier.record();
-      if (namesSurvivors
-          && (duplicate.later.record().isLive() || duplicate.later.isRemovedDuplicate())) {
+      if (duplicate.later.record().isLive() || duplicate.later.isRemovedDuplicate()) {
         Lifetime lifetime =
             earlier
                 .origins()

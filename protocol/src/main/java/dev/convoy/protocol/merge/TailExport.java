@@ -80,9 +80,7 @@ public final class TailExport {
     if (fork == own.getEnd() || isForkOnly) {
       return response.build();
     }
-    boolean mayFastForward =
-        request.getMode() == TailRequest.Mode.FAST_FORWARD
-            || request.getMode() == TailRequest.Mode.FAST_FORWARD_OR_JOIN;
+    boolean mayFastForward = request.getMode() == TailRequest.Mode.FAST_FORWARD_OR_JOIN;
     if (request.getRequestedIdsCount() > 0) {
       addRequestedDocuments();
     } else if (mayFastForward
@@ -151,9 +149,7 @@ public final class TailExport {
   }
 
   private void addDocuments() throws IOException {
-    if (request.getMode() == TailRequest.Mode.FAST_FORWARD) {
-      throw TailImport.createUpgradeError();
-    }
+
     boolean isReplaced =
         request.hasScannedDigest()
             && !contents.hasPrefix(request.getScannedEnd(), request.getScannedDigest());

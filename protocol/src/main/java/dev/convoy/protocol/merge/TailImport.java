@@ -63,30 +63,21 @@ final class TailImport {
     this.task = task;
   }
 
-  static ConvoyException createUpgradeError() {
-    return ConvoyException.shardUnavailable(
-        "the tail is kept until every node of every cluster is upgraded");
-  }
-
   /** Continues where an earlier attempt failed. */
   void importTail(MergeHost.Continuation next) throws IOException {
     ClusterState state = host.getState();
-    TailRequest.Mode mode = selectMode(state);
+
     LogLineage known = hasRepeatedOrigins ? LogLineage.EMPTY : openPrimary().getLineage();
     request
         .setKey(task.sourceShardId().toKey())
         .setEpoch(task.epoch())
         .setLineage(ByteString.copyFrom(known.toBytes()))
-        .setMode(mode)
-        .setIsBackingIndex(
-            mode != TailRequest.Mode.FAST_FORWARD && !task.getIndex(state).getStream().isEmpty());
+        .setMode(selectMode())
+        .setIsBackingIndex(!task.getIndex(state).getStream().isEmpty());
     host.fetchTail(task.address(), request.build(), page -> importPage(page, next));
   }
 
-  private TailRequest.Mode selectMode(ClusterState state) {
-    if (!FeatureLevel.BRANCHES.isActive(state.cluster())) {
-      return TailRequest.Mode.FAST_FORWARD;
-    }
+  private TailRequest.Mode selectMode() {
     if (task.isFromOtherIndex()) {
       return TailRequest.Mode.JOIN_OTHER_INDEX;
     }
@@ -206,9 +197,7 @@ final class TailImport {
           .setScannedDigest(page.getScannedDigest())
           .setNextSeqNo(page.getNextSeqNo());
       importTail(next);
-    } else if (request.getIsBackingIndex()
-        && !storesNewWrites()
-        && FeatureLevel.SAFETY_RULES.isActive(host.getState().cluster())) {
+    } else if (request.getIsBackingIndex() && !storesNewWrites()) {
       new RemovalScan(host, task, this, openPrimary().getLineage(), holder).scanRemainingIds(next);
     } else {
       next.run();
@@ -217,8 +206,7 @@ final class TailImport {
 
   private void fastForward(TailResponse page, MergeHost.Continuation next) {
     if (page.getFork().getEnd() != LogLineage.parse(request.getLineage().toByteArray()).getEnd()) {
-      // A holder of the first release sends its records for a forked log too.
-      throw createUpgradeError();
+      throw ConvoyException.shardUnavailable("the holder sent the records of a forked log");
     }
     RecordBatch records = parseRecords(page);
     boolean keepsOrigins = !storesNewWrites();
@@ -234,9 +222,6 @@ final class TailImport {
           return agrees;
         },
         agrees -> {
-          if (!agrees && request.getMode() == TailRequest.Mode.FAST_FORWARD) {
-            throw createUpgradeError();
-          }
           hasMappingConflict = !agrees;
           next.run();
         });
@@ -369,7 +354,7 @@ final class TailImport {
 
   /** Returns the epochs of which this shard has operations that the holder lacks. */
   private List<Long> listLackingEpochs() throws IOException {
-    if (task.isFromOtherIndex() || request.getMode() == TailRequest.Mode.FAST_FORWARD) {
+    if (task.isFromOtherIndex()) {
       return List.of();
     }
     HighWaterMarks holderMarks = holder.getMarks();

@@ -1,9 +1,7 @@
 package dev.convoy.protocol.merge;
 
 import com.google.protobuf.ByteString;
-import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardReport;
 import java.io.IOException;
@@ -32,22 +30,15 @@ public final class TailRecovery {
     }
     tailImport.importTail(
         () -> {
-          ClusterState state = host.getState();
-          if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
-            // A holder that led one of these epochs was restored, so it cannot prove that epoch's
-            // end.
-            report.addAllLackingEpochs(tailImport.listLostEpochs());
-            HighWaterMarks joinedEnds = tailImport.findJoinedEnds();
-            if (joinedEnds != null) {
-              report.setJoinedEnds(ByteString.copyFrom(joinedEnds.toBytes()));
-            }
-            submitReport.run();
-          } else if (task.getSource(state).hasRecoveryStart()) {
-            // A controller of the first release would not schedule the removal.
-            removeDuplicates(submitReport);
-          } else {
-            submitReport.run();
+
+          // A holder that led one of these epochs was restored, so it cannot prove that epoch's
+          // end.
+          report.addAllLackingEpochs(tailImport.listLostEpochs());
+          HighWaterMarks joinedEnds = tailImport.findJoinedEnds();
+          if (joinedEnds != null) {
+            report.setJoinedEnds(ByteString.copyFrom(joinedEnds.toBytes()));
           }
+          submitReport.run();
         });
   }
 

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.HighWaterMarks;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
@@ -172,8 +171,7 @@ final class Candidate implements CopyRole {
         && copy.summarizeLog().abstaining()
         && placement.getTerm() > 1
         && !copy.getIndex().hasFollow()
-        && !Election.hasReliableMajority(placement, votes)
-        && FeatureLevel.SAFETY_RULES.isActive(node.state.cluster());
+        && !Election.hasReliableMajority(placement, votes);
   }
 
   /**
@@ -223,9 +221,7 @@ final class Candidate implements CopyRole {
    * records, which a restore of the cluster can still commit.
    */
   private void requestIncarnationIfNeeded(NavigableMap<String, LogSummary> votes) {
-    if (copy.getIndex().hasFollow()
-        || !FeatureLevel.BRANCHES.isActive(node.state.cluster())
-        || isLossRecorded()) {
+    if (copy.getIndex().hasFollow() || isLossRecorded()) {
       return;
     }
     String formerPrimary = copy.findPrimaryOfLastTerm();

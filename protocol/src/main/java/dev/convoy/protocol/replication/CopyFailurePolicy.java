@@ -1,6 +1,5 @@
 package dev.convoy.protocol.replication;
 
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -81,8 +80,7 @@ public final class CopyFailurePolicy {
    */
   static boolean shouldCollectRecords(ShardCopy copy, ClusterInfo cluster) {
     return copy.getPlacement().getRepairTerm() > 0
-        && !hasUpstream(copy.getPlacement(), copy.getIndex())
-        && FeatureLevel.SAFETY_RULES.isActive(cluster);
+        && !hasUpstream(copy.getPlacement(), copy.getIndex());
   }
 
   /** Returns whether the best log may lead although it may lack committed operations. */

@@ -1,6 +1,5 @@
 package dev.convoy.protocol.replication;
 
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.replication.log.LogSummary;
@@ -30,10 +29,10 @@ final class FeedAdmission {
   /**
    * A follower that took records of a later epoch could be promoted to an epoch below them, and its
    * writes would then lose to those records. One in a later epoch would take a tail without a
-   * merge. A follower of the first release does not name its epoch.
+   * merge.
    */
   private static boolean isInSameEpoch(Feed feed, ClusterInfo cluster) {
-    return feed.term == cluster.getEpoch() || !FeatureLevel.BRANCHES.isActive(cluster);
+    return feed.term == cluster.getEpoch();
   }
 
   /** Returns the end of the part of the subscriber's log that it keeps. */

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.HighWaterMarks;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.controller.following.AbandonedTails;
@@ -179,15 +178,9 @@ final class Rebuild {
         });
   }
 
-  /** Below {@code BRANCHES} a leader logs no marks for the tails that it has recovered. */
   private void readRequiredMarks(Consumer<HighWaterMarks> nextStep) {
     host.readReplacedMarks(
-        continueWith(
-            marks ->
-                nextStep.accept(
-                    FeatureLevel.BRANCHES.isActive(node.state.cluster())
-                        ? marks.removeEpochs(listAbandonedEpochs())
-                        : HighWaterMarks.EMPTY)));
+        continueWith(marks -> nextStep.accept(marks.removeEpochs(listAbandonedEpochs()))));
   }
 
   /** Only an upstream's history may replace a tail. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.replication.log.LogSummary;
 import dev.convoy.protocol.replication.message.FeedStart;
@@ -38,7 +37,7 @@ final class Subscription {
       summary =
           summary.withEndDigest(requireNonNull(copy.log.getWindow().findDigest(summary.end())));
     }
-    if (target.mode() != Wire.Mode.VOTER || !FeatureLevel.BRANCHES.isActive(node.state.cluster())) {
+    if (target.mode() != Wire.Mode.VOTER) {
       summary = summary.withoutLostLog();
     }
     this.handle = session.subscribe(this, copy.shardId, target, summary);

@@ -3,8 +3,6 @@ package dev.convoy.protocol.store;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CommitPin;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.ShardPlacement;
@@ -130,12 +128,6 @@ public final class GarbageRules {
   public static long getMaxGarbageGeneration(ShardPlacement placement) {
     ObjectKey current = ObjectKey.tryParse(placement.getCommit().getManifestKey());
     return Math.max(current == null ? 0 : current.generation(), placement.getDiscardedGeneration());
-  }
-
-  /** Returns whether a repair of {@code placement} can keep unreferenced objects from deletion. */
-  public static boolean canRetainObjects(ClusterInfo cluster, ShardPlacement placement) {
-    return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        || !MaintenancePlanner.isCollectedPeriodically(placement);
   }
 
   /** Returns whether any of {@code keys} has a higher generation than the current commit. */

@@ -4,7 +4,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.RecordCommit;
 import dev.convoy.model.proto.ShardPlacement;
@@ -161,7 +160,6 @@ public final class UploadPlan {
   public boolean mustRetainObjects(StoredCommit summary) {
     StoredCommit commit = base.getCommit();
     return (base.getRetainsObjects() || mayHaveForgottenCommit)
-        && GarbageRules.canRetainObjects(cluster, base)
         && commit.getEnd() == summary.getEnd()
         && commit.getDigest() == summary.getDigest()
         && base.getCollectedStart() >= summary.getHistoryStart();
@@ -176,8 +174,7 @@ public final class UploadPlan {
                 .setTerm(base.getTerm())
                 .setExpectedManifestKey(base.getCommit().getManifestKey())
                 .setCommit(commit)
-                .setRetainsObjects(
-                    FeatureLevel.SAFETY_RULES.isActive(cluster) && mustRetainObjects(commit))
+                .setRetainsObjects(mustRetainObjects(commit))
                 .addAllReplacedObjects(base.getDamagedObjectsList()));
   }
 }

@@ -9,7 +9,6 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Resource;
 import java.time.Duration;
@@ -173,7 +172,7 @@ public final class BulkWrite {
   }
 
   private void completeRequest() {
-    completion.accept(token.build(FeatureLevel.BRANCHES.isActive(host.getState().cluster())));
+    completion.accept(token.build());
   }
 
   private void startStep() {

@@ -8,7 +8,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteErrors;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -76,7 +75,7 @@ public final class ForwardedWrite {
      * another cluster than the named one, and fails the items in a former leader.
      */
     public void admitItems(ClusterInfo receiver) {
-      if (!receiver.getUuid().equals(leaderUuid)) {
+      if (leaderUuid.isEmpty() || !receiver.getUuid().equals(leaderUuid)) {
         throw new ConvoyException(
             ErrorCode.NO_WRITABLE_LEADER,
             "its address belongs to cluster UUID [%s], not [%s]"
@@ -121,8 +120,7 @@ public final class ForwardedWrite {
   }
 
   public static boolean isEnabled(ClusterInfo cluster) {
-    return FeatureLevel.BRANCHES.isActive(cluster)
-        && ClusterSettings.areFollowerWritesForwarded(cluster);
+    return ClusterSettings.areFollowerWritesForwarded(cluster);
   }
 
   /** Returns the items to forward, out of those that {@code cluster} has run itself. */
@@ -131,10 +129,8 @@ public final class ForwardedWrite {
     if (refused.isEmpty() || !isEnabled(cluster)) {
       return List.of();
     }
-    // A leader of the last release ignores the UUID, and would write to any index of that name.
-    return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        ? refused
-        : refused.stream().filter(item -> item.getIndexUuid() == BulkItem.ANY_INDEX).toList();
+
+    return refused;
   }
 
   /**
@@ -177,7 +173,7 @@ public final class ForwardedWrite {
 
   private void sendNextPart() {
     if (remainingItems.isEmpty()) {
-      completion.accept(token.build(/* usesMarks= */ true));
+      completion.accept(token.build());
       return;
     }
     part = remainingItems.subList(0, measurePart());

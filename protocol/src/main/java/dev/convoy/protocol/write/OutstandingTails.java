@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -32,8 +31,7 @@ public final class OutstandingTails {
 
   /** Returns whether a former leader has yet to hand over its indices and tails. */
   public static boolean awaitsFormerLeader(ClusterInfo cluster) {
-    return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        && !EpochProofs.listUnproven(cluster).isEmpty();
+    return !EpochProofs.listUnproven(cluster).isEmpty();
   }
 
   /**
@@ -82,7 +80,7 @@ public final class OutstandingTails {
   public static EventRules createEventRules(
       ClusterState state, IndexInfo index, ShardPlacement shard, boolean mayDelete) {
     ClusterInfo cluster = state.cluster();
-    return index.getStream().isEmpty() || !FeatureLevel.SAFETY_RULES.isActive(cluster)
+    return index.getStream().isEmpty()
         ? EventRules.NONE
         : new EventRules(
             true, findImportStart(cluster, index, shard), mayDelete && importsJoiner(state, index));
@@ -147,7 +145,6 @@ public final class OutstandingTails {
     ClusterInfo cluster = state.cluster();
     StreamInfo stream = state.streams().get(index.getStream());
     return stream != null
-        && FeatureLevel.SAFETY_RULES.isActive(cluster)
         && (Completeness.mayLackWrites(cluster)
             || cluster.getFailover().getUnadoptedClustersCount() > 0
             || stream.getIndexUuidsList().stream()
@@ -160,16 +157,14 @@ public final class OutstandingTails {
    * that holds the remaining copies.
    */
   private static boolean isAwaited(ClusterInfo cluster, IndexInfo index, RemoteShard source) {
-    return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        && (Completeness.mayLackWrites(cluster, index)
-            || (source.getCluster().equals(cluster.getName())
-                && Members.listGrantors(cluster).stream()
-                    .anyMatch(member -> !MemberReports.isExcluded(cluster, member))));
+    return (Completeness.mayLackWrites(cluster, index)
+        || (source.getCluster().equals(cluster.getName())
+            && Members.listGrantors(cluster).stream()
+                .anyMatch(member -> !MemberReports.isExcluded(cluster, member))));
   }
 
   public static boolean mayChangeDocuments(ClusterInfo cluster, IndexInfo index) {
     return Leadership.isLeader(cluster)
-        && (awaitsFormerLeader(cluster)
-            || (index.getMergePending() && FeatureLevel.SAFETY_RULES.isActive(cluster)));
+        && (awaitsFormerLeader(cluster) || (index.getMergePending()));
   }
 }

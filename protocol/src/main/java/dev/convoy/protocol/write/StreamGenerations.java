@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.TimeRanges;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.TimeRangeSet;
@@ -27,39 +26,21 @@ final class StreamGenerations {
    */
   private final List<IndexInfo> unfinishedGenerations = new ArrayList<>();
 
-  private final boolean checksUnfinished;
-
   StreamGenerations(ClusterState state, StreamInfo stream) {
     List<Long> uuids = stream.getIndexUuidsList();
     window = RetryWindow.listWindow(state, requireNonNull(state.indices().get(uuids.getLast())));
     Set<Long> windowUuids = window.stream().map(IndexInfo::getUuid).collect(Collectors.toSet());
-    checksUnfinished = canCompareTimestamps(state);
+
     for (long uuid : uuids.subList(0, uuids.size() - 1)) {
       if (!windowUuids.contains(uuid)) {
         IndexInfo generation = requireNonNull(state.indices().get(uuid));
         boolean isAlwaysChecked =
-            checksUnfinished
-                && (!RetryWindow.isFinished(generation) || Upgrades.isLegacyIndex(generation));
+            !RetryWindow.isFinished(generation) || Upgrades.isLegacyIndex(generation);
         (isAlwaysChecked ? unfinishedGenerations : olderGenerations).add(generation);
       }
     }
     olderRanges =
         TimeRanges.computeUnion(olderGenerations.stream().map(IndexInfo::getTimeRanges).toList());
-  }
-
-  /** Returns whether the nodes and the feature level of {@code state} give the same selection. */
-  boolean isValidFor(ClusterState state) {
-    return checksUnfinished == canCompareTimestamps(state);
-  }
-
-  /**
-   * A primary of the first release cannot compare timestamps. A check stores nothing, so the other
-   * clusters do not matter.
-   */
-  private static boolean canCompareTimestamps(ClusterState state) {
-    return FeatureLevel.BRANCHES.isActive(state.cluster())
-        || state.nodes().values().stream().mapToInt(Upgrades::getSupportedLevel).min().orElse(0)
-            >= FeatureLevel.BRANCHES.getNumber();
   }
 
   /** Returns the generations in which any live document of the id conflicts. */

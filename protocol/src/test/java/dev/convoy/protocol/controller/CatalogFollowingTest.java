@@ -300,23 +300,6 @@ class CatalogFollowingTest {
   }
 
   @Test
-  void formerLeaderThatWasRebuiltEmptyLeavesIndicesIncompleteAtTheFirstFeatureLevel() {
-    east.update(transaction -> transaction.updateCluster(cluster -> cluster.clearFeatureLevel()));
-    east.promote(2);
-    var rebuilt = new ControllerFixture("home", 3, "east");
-    rebuilt.update(
-        transaction ->
-            transaction.updateCluster(cluster -> cluster.getCatalogBuilder().setJoinedEpoch(2)));
-
-    east.adopt(rebuilt);
-
-    assertThat(east.getIndex("orders").getIncomplete()).isTrue();
-    assertThat(east.getShard("orders").getTailSourcesList())
-        .map(RemoteShard::getCluster)
-        .containsExactly("west");
-  }
-
-  @Test
   void oldGenerationsChangeTheirRoleAfterThePromotion() {
     IntStream.range(0, 1_200).forEach(_ -> home.rollOver("events-0"));
     east.mirror(home);

@@ -7,18 +7,14 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
-import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.protocol.controller.following.CatalogExport;
-import dev.convoy.protocol.controller.following.CatalogMirror;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
-import dev.convoy.protocol.controller.merge.TailSources;
 import dev.convoy.protocol.failover.FailoverAgent;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.MinCheckpoint;
@@ -58,20 +54,14 @@ class InitialLevelRestoreTest extends TwoClusterTestCase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void upgradedFollowerRevealsTheRestoreAndReturnsTheIndex(boolean runsFirstRelease) {
-    raiseLevel(home);
+    upgradeCluster(home);
+    upgradeCluster(east);
     east.mirror(home);
-    home.restoreState(backup);
-    if (!runsFirstRelease) {
-      bootHome();
-    }
-    home.deleteIndex("deleted");
-    home.create("unrelated");
+    BootStamp forgottenBoot =
+        Boots.createStamp(home.getState().cluster().getUuid(), home.getState().cluster().getBoot());
+    restoreAndChangeHome(runsFirstRelease);
 
-    upgradeNodes(home);
-    home.update(
-        transaction ->
-            EpochProofs.mergeRecords(
-                transaction, east.getState().cluster().getLeadership().getEpochsList()));
+    home.execute(Command.newBuilder().setCheckBoot(forgottenBoot));
     assertThat(home.getState().cluster()).matches(Leadership::hasResigned);
     home.promote(Epochs.pack(2, 1));
     home.update(transaction -> MemberReports.requestReport(transaction, "east"));
@@ -81,42 +71,32 @@ class InitialLevelRestoreTest extends TwoClusterTestCase {
   }
 
   @Test
-  void markRestoredMakesTheLeaderResignAndIncompleteBeforeTheUpgrade() {
-    home.restoreState(backup);
-    bootHome();
-    home.deleteIndex("deleted");
-    home.create("unrelated");
+  void markRestoredMakesTheLeaderResignAndIncomplete() {
+    upgradeCluster(east);
+    restoreAndChangeHome(/* runsFirstRelease= */ false);
 
     home.execute(
         Command.newBuilder().setCheckBoot(Boots.createRestoreEvidence(backup.cluster().getUuid())));
 
     ClusterInfo restored = home.getState().cluster();
     assertThat(restored).matches(Leadership::hasResigned);
-    assertThat(Epochs.isPacked(restored.getFailover().getVotedEpoch())).isFalse();
-    home.promote(3);
+    home.promote(Epochs.pack(2, 1));
     exchangeCatalogs(home, east);
     assertBothHave("kept", "forgotten", "unrelated");
     home.reportTailRecovered("kept", "east");
     home.reportTailRecovered("kept", "home");
-    assertThat(home.getIndex("kept").getIncomplete()).isTrue();
-    home.update(TailSources::acceptLoss);
-    assertThat(home.getIndex("kept").getIncomplete()).isFalse();
+    assertThat(EpochProofs.hasUnacceptedRestore(home.getState().cluster())).isTrue();
+    assertThat(Completeness.mayLackWrites(home.getState().cluster(), home.getIndex("kept")))
+        .isTrue();
+    home.execute(Command.newBuilder().setAcceptLoss(true));
+    assertThat(EpochProofs.hasUnacceptedRestore(home.getState().cluster())).isFalse();
   }
 
   @Test
-  void followerKeepsTheIndexAfterAnUndetectedRestoreAndReturnsItAfterTheUpgrade() {
-    home.restoreState(backup);
-    bootHome();
-    home.deleteIndex("deleted");
-    home.create("unrelated");
-    ClusterState restored = home.getState();
-    MetadataDelta snapshot =
-        CatalogExport.export(ClusterState.EMPTY, restored, restored.toSnapshot(), "east");
+  void followerReturnsTheIndexAfterAnUndetectedRestore() {
+    upgradeCluster(east);
+    restoreAndChangeHome(/* runsFirstRelease= */ false);
 
-    east.update(transaction -> CatalogMirror.apply(transaction, snapshot));
-    assertThat(east.getState().indicesByName()).containsOnlyKeys("kept", "forgotten", "unrelated");
-
-    raiseLevel(home);
     exchangeCatalogs(home, east);
     assertBothHave("kept", "forgotten", "unrelated");
   }
@@ -129,7 +109,6 @@ class InitialLevelRestoreTest extends TwoClusterTestCase {
     home.deleteIndex("deleted");
     assertThat(deleted.mayLackIndex(home.getState(), Freshness.CURRENT, 1)).isFalse();
 
-    raiseLevel(home);
     home.create("forgotten");
 
     assertThat(lost.mayLackIndex(home.getState(), Freshness.CURRENT, 1)).isTrue();
@@ -150,8 +129,23 @@ class InitialLevelRestoreTest extends TwoClusterTestCase {
     return new MinCheckpoint(new CheckpointToken(Epochs.FIRST, Map.of(shardId, 1L)));
   }
 
-  private void bootHome() {
-    home.update(transaction -> new FailoverAgent(transaction, /* isBoot= */ true, 0));
+  private void restoreAndChangeHome(boolean runsFirstRelease) {
+    home.restoreState(backup);
+    if (runsFirstRelease) {
+      home.update(
+          transaction ->
+              transaction.updateCluster(info -> info.clear().mergeFrom(backup.cluster())));
+    } else {
+      upgradeCluster(home);
+    }
+    home.deleteIndex("deleted");
+    home.create("unrelated");
+    if (runsFirstRelease) {
+      // That release records no tombstones.
+      home.update(
+          transaction -> transaction.removeChanges(transaction.getState().changes().keySet()));
+      upgradeCluster(home);
+    }
   }
 
   private void assertBothHave(String... names) {
@@ -159,20 +153,9 @@ class InitialLevelRestoreTest extends TwoClusterTestCase {
     assertThat(east.getState().indicesByName()).containsOnlyKeys(names);
   }
 
-  private static void raiseLevel(ControllerFixture cluster) {
-    upgradeNodes(cluster);
-    cluster.execute(Command.newBuilder().setRaiseFeatureLevel(FeatureLevel.LATEST.getNumber()));
-    cluster.update(Completeness::trackLineage);
-  }
-
-  private static void upgradeNodes(ControllerFixture cluster) {
-    for (var node : cluster.getState().nodes().values()) {
-      cluster.update(
-          transaction ->
-              transaction.putNode(
-                  node.toBuilder()
-                      .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
-                      .build()));
-    }
+  private static void upgradeCluster(ControllerFixture cluster) {
+    cluster.getState();
+    cluster.restartController();
+    cluster.update(transaction -> new FailoverAgent(transaction, /* isBoot= */ true, 0));
   }
 }

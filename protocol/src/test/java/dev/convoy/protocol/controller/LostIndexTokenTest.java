@@ -84,7 +84,7 @@ class LostIndexTokenTest {
     token.addShard(
         new ShardId(index.getUuid(), 0), new Branch(info.getEpoch(), info.getIncarnation()), 1);
     token.addIndexOrigin(index.getOrigin());
-    return new MinCheckpoint(token.build(/* usesMarks= */ true));
+    return new MinCheckpoint(token.build());
   }
 
   private static boolean isRefused(ControllerFixture cluster, MinCheckpoint token) {

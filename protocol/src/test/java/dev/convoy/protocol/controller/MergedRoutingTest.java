@@ -7,13 +7,12 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.catalog.Indices;
 import dev.convoy.protocol.controller.settings.IndexSettings;
-import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,9 +62,11 @@ class MergedRoutingTest {
   void indexOfTheInitialLevelIsMergedOnlyWithOneShard(int shardCount, int visibleIndexCount) {
     home.update(
         transaction -> {
-          setFeatureLevel(transaction, FeatureLevel.INITIAL);
-          Indices.create(transaction, buildCommand("orders", shardCount).getCreateIndex());
-          setFeatureLevel(transaction, FeatureLevel.BRANCHES);
+          // The first release derived no routing tag from the name.
+          IndexInfo.Builder index =
+              Indices.describeNewIndex(
+                  transaction, Map.of(IndexSettings.SHARD_COUNT, String.valueOf(shardCount)), 1);
+          Indices.add(transaction, index.setName("orders").setMappingJson("{}").build(), null);
         });
     createIndex(east, "orders", shardCount);
 
@@ -73,10 +74,6 @@ class MergedRoutingTest {
 
     assertThat(east.getState().indices()).hasSize(2);
     assertThat(east.getState().indicesByName()).hasSize(visibleIndexCount);
-  }
-
-  private static void setFeatureLevel(Transaction transaction, FeatureLevel level) {
-    transaction.updateCluster(cluster -> cluster.setFeatureLevel(level.getNumber()));
   }
 
   private static IndexInfo createIndex(ControllerFixture cluster, String name, int shardCount) {

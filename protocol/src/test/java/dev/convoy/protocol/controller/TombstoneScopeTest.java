@@ -16,6 +16,7 @@ import dev.convoy.protocol.controller.lifecycle.Retention;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.settings.Names;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -239,12 +240,17 @@ class TombstoneScopeTest extends TwoClusterTestCase {
     long versionTag = 7;
     home.create("orders");
     east.follow(home, "events-*");
+    assertThat(mirrorNewIndex("first", versionTag)).isEqualTo(versionTag);
     east.update(
         transaction ->
             transaction.updateCluster(
                 cluster -> cluster.setFeatureLevel(FeatureLevel.BRANCHES.getNumber())));
+    east.getState();
+    east.restartController();
+    east.advance(Duration.ZERO);
 
-    assertThat(mirrorNewIndex("first", versionTag)).isNotEqualTo(versionTag);
+    assertThat(east.getState().cluster().getCatalog().getAppliedVersionTag())
+        .isNotEqualTo(versionTag);
     assertThat(mirrorNewIndex("second", versionTag)).isEqualTo(versionTag);
   }
 

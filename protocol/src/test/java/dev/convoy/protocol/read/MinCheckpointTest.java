@@ -57,7 +57,7 @@ class MinCheckpointTest {
     var builder = new CheckpointToken.Builder(0);
     MinCheckpoint.addLeaderWrites(
         builder, createCluster(EPOCH, EPOCH, createRecord(EPOCH)).build());
-    var checkpoint = new MinCheckpoint(CheckpointToken.parse(builder.build(true).toString()));
+    var checkpoint = new MinCheckpoint(CheckpointToken.parse(builder.build().toString()));
     var incomplete = new Freshness(0, false, true);
 
     ClusterState sameLeader = createState(createCluster(EPOCH, EPOCH, createRecord(EPOCH)));

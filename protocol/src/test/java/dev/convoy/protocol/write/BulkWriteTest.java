@@ -319,18 +319,13 @@ class BulkWriteTest implements WriteHost {
     assertThat(admitWrite(2).index().getIncomplete()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void createChecksEveryGenerationOnceTheNodesOfItsClusterAreUpgraded(boolean isUpgraded) {
-    snapshot.getClusterBuilder().clearFeatureLevel();
-    snapshot
-        .getNodesBuilder(0)
-        .setSupportedFeatureLevel(isUpgraded ? FeatureLevel.LATEST.getNumber() : 0);
+  @Test
+  void createChecksEveryGenerationWithoutTimeRanges() {
     snapshot.getIndicesBuilder(2).getRetryWindowBuilder().clearIndexUuids();
 
     startBulk(createItem(CREATE, "events", "a"));
 
-    assertThat(sentWrites.getFirst().write.shardId().indexUuid()).isEqualTo(isUpgraded ? 2 : 3);
+    assertThat(sentWrites.getFirst().write.shardId().indexUuid()).isEqualTo(2);
   }
 
   @Test

@@ -54,12 +54,16 @@ class CoordinatorStateTest {
 
   @Test
   void widenedRangesCountEvenBeforeTheListenerHasRun() {
+    MetadataDelta finished =
+        applyDelta(MetadataDelta.newBuilder().addIndices(createGeneration(1).addFinishedShards(0)));
+    coordinator.onStateChanged(state, finished);
     assertThat(coordinator.getGenerations(state, STREAM).listByTimestamp(7)).isEmpty();
 
     var ranges = TimeRangeSet.newBuilder().addBounds(7).addBounds(7);
     MetadataDelta delta =
         applyDelta(
-            MetadataDelta.newBuilder().addIndices(createGeneration(1).setTimeRanges(ranges)));
+            MetadataDelta.newBuilder()
+                .addIndices(createGeneration(1).addFinishedShards(0).setTimeRanges(ranges)));
 
     assertThat(coordinator.getGenerations(state, STREAM).listByTimestamp(7)).hasSize(1);
     coordinator.onStateChanged(state, delta);
@@ -67,12 +71,7 @@ class CoordinatorStateTest {
   }
 
   @Test
-  void generationOfTheFirstReleaseIsCheckedFromTheUpgradeUntilItHasRanges() {
-    assertThat(coordinator.getGenerations(state, STREAM).hasOlderEvents()).isFalse();
-
-    var upgraded = state.cluster().toBuilder().setFeatureLevel(FeatureLevel.BRANCHES.getNumber());
-    MetadataDelta delta = applyDelta(MetadataDelta.newBuilder().setCluster(upgraded));
-    coordinator.onStateChanged(state, delta);
+  void generationOfTheFirstReleaseIsCheckedUntilItHasRanges() {
     assertThat(coordinator.getGenerations(state, STREAM).hasOlderEvents()).isTrue();
     assertThat(coordinator.getGenerations(state, STREAM).listByTimestamp(7)).hasSize(1);
 

@@ -11,7 +11,6 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
@@ -61,14 +60,11 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
   }
 
   @Test
-  void itemOfAPinnedIndexIsNotSentToALeaderThatMayIgnoreItsUuid() {
+  void forwardsItemsOfPinnedIndicesToo() {
     BulkItem unpinned = createItem();
     List<BulkItem> refused = List.of(unpinned, new BulkItem("orders", 7, unpinned.getWrite()));
     refused.forEach(item -> item.fail(Following.createWriteError(east.build(), "orders")));
 
-    east.setFeatureLevel(FeatureLevel.BRANCHES.getNumber());
-    assertThat(ForwardedWrite.listForwardedItems(east.build(), refused)).containsExactly(unpinned);
-    east.setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber());
     assertThat(ForwardedWrite.listForwardedItems(east.build(), refused)).isEqualTo(refused);
   }
 

@@ -7,7 +7,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.Capability;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RecordSkippedRefresh;
@@ -146,7 +145,7 @@ public final class WriteRefresher {
         request.addShardsBuilder().setKey(shardId.toKey()).setWrites(writes);
       }
     }
-    return request.getShardsCount() > 0 && FeatureLevel.SAFETY_RULES.isActive(state.cluster())
+    return request.getShardsCount() > 0
         ? metadata.submit(Command.newBuilder().setRecordSkippedRefresh(request).build())
         : CompletableFuture.completedFuture(reports);
   }

@@ -2,7 +2,6 @@ package dev.convoy.server.lifecycle;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClockTimes;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.NodeInfo;
@@ -90,9 +89,6 @@ final class ClockMonitor {
     logOffsetChange("node [" + config.nodeName() + "]", getNodeOffsetSeconds());
     ClusterState state = metadata.getState();
     ClusterInfo cluster = state.cluster();
-    if (!FeatureLevel.BRANCHES.isActive(cluster)) {
-      return;
-    }
     List<String> controllers =
         cluster.getControllersCount() > 0
             ? cluster.getControllersList()

@@ -338,7 +338,7 @@ public final class MetadataNode implements MetadataService, Closeable {
     registrationRefusal = refusal.getReason();
   }
 
-  /** Takes effect once the controllers have a leader. One of an earlier release refuses it. */
+  /** Takes effect once the controllers have a leader. */
   private void acceptRollback() {
     var _ =
         sendUntilAdmitted(Command.newBuilder().setAcceptMetadataRollback(true).build(), _ -> {});

@@ -13,7 +13,6 @@ import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
@@ -148,7 +147,7 @@ final class ConflictStream {
   private void restoreBuiltInMapping() {
     ClusterState state = metadata.getState();
     StreamInfo stream = state.streams().get(NAME);
-    if (stream == null || !FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
+    if (stream == null) {
       return;
     }
     IndexInfo writeIndex =

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -35,7 +34,7 @@ final class ConflictSweeper {
   void eraseEntries() throws IOException {
     ClusterState state = host.getState();
     List<ShardPlacement> shards =
-        Leadership.isLeader(state.cluster()) && FeatureLevel.BRANCHES.isActive(state.cluster())
+        Leadership.isLeader(state.cluster())
             ? ConflictStream.listShards(state).stream()
                 .filter(shard -> shard.getPrimary().equals(nodeName))
                 .toList()

@@ -6,7 +6,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Quantities;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.server.http.Privilege;
@@ -48,11 +47,7 @@ record ApiKeyEndpoints(MetadataService metadata, KeyExpiry expiry) {
     var credential =
         new Credential(
             key.computeHash(), body.path("indices"), parseExpiration(body.path("expiration")));
-    if (credential.namesPrivilege(Privilege.CREATE_DOC)
-        && !FeatureLevel.BRANCHES.isActive(metadata.getState().cluster())) {
-      throw ConvoyException.illegalArgument(
-          "the privilege [create_doc] is available once every node has been upgraded");
-    }
+
     ObjectNode response =
         describeKey(name, credential).put("api_key", key.secret()).put("encoded", key.encode());
     Resource.Builder resource = createResource(name).setJson(credential.formatStoredJson());

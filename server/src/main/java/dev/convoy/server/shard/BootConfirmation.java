@@ -15,19 +15,15 @@ final class BootConfirmation {
   private BootConfirmation() {}
 
   /**
-   * Runs {@code callback} once the confirmation is committed, or at once below {@code
-   * SAFETY_RULES}. Retries until {@code scheduler} is closed.
+   * Runs {@code callback} once the confirmation is committed. Retries until {@code scheduler} is
+   * closed.
    */
   static void confirmSession(
       MetadataService metadata,
       BootRecord bootRecord,
       ScheduledExecutorService scheduler,
       Runnable callback) {
-    Command command = bootRecord.createConfirmation(metadata.getState().cluster());
-    if (command == null) {
-      callback.run();
-      return;
-    }
+    Command command = bootRecord.createConfirmation();
     Runnable retry = () -> confirmSession(metadata, bootRecord, scheduler, callback);
     var _ =
         metadata

@@ -9,7 +9,6 @@ import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
@@ -85,10 +84,8 @@ final class CopyRebuild implements RebuildHost {
                   rollback.storeSharedPrefix(
                       shardId, previous.getIndex(), request, store, scratchDirectory)),
           callback);
-    } else if (hasStoredCommit()
-        || !FeatureLevel.BRANCHES.isActive(context.metadata.getState().cluster())) {
-      // The other copies would rebuild from the stored commit of the refused history. Below
-      // BRANCHES, no replacement has to cover the copy's marks.
+    } else if (hasStoredCommit()) {
+      // The other copies would rebuild from the stored commit of the refused history.
       deliverResult(CompletableFuture.completedFuture(false), callback);
     } else {
       deliverResult(

@@ -2,8 +2,6 @@ package dev.convoy.server.shard;
 
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.replication.log.LostLog;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
 import dev.convoy.protocol.replication.log.SavedLog;
@@ -62,20 +60,14 @@ final class DamageDirectory {
    * moved, it stays in place and only the records are saved here. Atomic, and idempotent.
    *
    * @param evictedRecords see {@link SavedLog#write}
-   * @param cluster below {@code SAFETY_RULES} that case fails instead, because the node can return
-   *     to a release that deletes such files as obsolete
    */
-  void addCopy(
-      Path source, RecoveredCopy records, SavedLog.Content evictedRecords, ClusterInfo cluster)
+  void addCopy(Path source, RecoveredCopy records, SavedLog.Content evictedRecords)
       throws IOException {
     Path target = resolveShard(records.getShardId()).resolve(source.getFileName());
     if (Files.notExists(target)) {
       try {
         moveWithSavedLog(source, records, evictedRecords, target);
       } catch (IOException failure) {
-        if (!FeatureLevel.SAFETY_RULES.isActive(cluster)) {
-          throw failure;
-        }
         LOGGER.warn("the files of {} stay in place: {}", source, failure.toString());
         moveWithSavedLog(
             scratchDirectory.resolve(source.getFileName()), records, evictedRecords, target);

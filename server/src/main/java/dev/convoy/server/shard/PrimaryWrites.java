@@ -9,7 +9,6 @@ import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
@@ -297,9 +296,7 @@ final class PrimaryWrites {
       resubmitAfter(mappingUpdate.revalidation, submission);
       return;
     }
-    if (FeatureLevel.SAFETY_RULES.isActive(cluster)) {
-      writer.setFeatureLevel(FeatureLevel.SAFETY_RULES);
-    }
+
     writer.setEventRules(validation.eventRules());
     runTask(submission, submission.task, validation.index());
   }
@@ -346,9 +343,7 @@ final class PrimaryWrites {
             .setMappingJson(FieldTypeConflicts.removeConflicts(index.getMappingJson(), mappingJson))
             .setDynamic(true)
             // Only the steps of a merge have documents but no items.
-            .setForMerge(
-                submission.write.items().isEmpty()
-                    && FeatureLevel.SAFETY_RULES.isActive(context.metadata.getState().cluster()));
+            .setForMerge(submission.write.items().isEmpty());
     CompletableFuture<?> precondition =
         submitCommand(Command.newBuilder().setPutMapping(update).build(), submission)
             .exceptionallyCompose(
@@ -374,10 +369,7 @@ final class PrimaryWrites {
   private void enqueueAnswer(
       Submission submission, @Nullable RecordBatch record, List<WriteResult> results)
       throws IOException {
-    Branch branch =
-        FeatureLevel.BRANCHES.isActive(context.metadata.getState().cluster())
-            ? view.getLineage().getLastBranch()
-            : null;
+    Branch branch = view.getLineage().getLastBranch();
     int recordBytes = record == null ? 0 : record.bytes().length;
     Consumer<ShardWriteResponse> responder = submission.responder;
 

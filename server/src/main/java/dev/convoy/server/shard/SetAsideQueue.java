@@ -165,8 +165,7 @@ final class SetAsideQueue {
       damage.addCopy(
           context.directory.getCopyDirectory(request.shardId, request.copyId),
           records,
-          evictedRecords,
-          context.metadata.getState().cluster());
+          evictedRecords);
       LostLog lostLog = damage.readLostLog(request.shardId);
       context.loop.execute(() -> request.callback.accept(lostLog));
     } catch (IOException | RuntimeException failure) {

@@ -129,7 +129,7 @@ final class RepositoryAttempt {
         putObject(
             RepositoryRules.formatRootDirectory(writerDirectory),
             operation.getFirstNumber(),
-            MetadataCodec.compress(root, root.getCluster()).toByteArray());
+            MetadataCodec.compress(root).toByteArray());
     return result.entry.toBuilder()
         .setId(operation.getId())
         .setName(operation.getCreation().getName())

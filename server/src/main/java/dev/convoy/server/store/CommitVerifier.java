@@ -1,10 +1,8 @@
 package dev.convoy.server.store;
 
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
-import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,7 +28,6 @@ final class CommitVerifier {
   private final StoreControl control;
   private final CommitRepository repository;
   private final SequencedSet<ShardId> pendingShards = new LinkedHashSet<>();
-  private final Set<ShardId> deferredShards = new LinkedHashSet<>();
 
   CommitVerifier(StoreControl control, CommitRepository repository) {
     this.control = control;
@@ -43,10 +40,7 @@ final class CommitVerifier {
 
   /** Stops at the first failure. That shard is then retried after the others. Blocks. */
   void verifyNextShards() throws IOException, InterruptedException {
-    if (FeatureLevel.SAFETY_RULES.isActive(control.getState().cluster())) {
-      pendingShards.addAll(deferredShards);
-      deferredShards.clear();
-    }
+
     for (ShardId shardId : pendingShards.stream().limit(MAX_SHARDS_PER_RUN).toList()) {
       pendingShards.addLast(shardId);
       verifyShard(shardId);
@@ -66,16 +60,7 @@ final class CommitVerifier {
     if (missingKey == null || !latest.getCommit().equals(placement.getCommit())) {
       return;
     }
-    if (!GarbageRules.canRetainObjects(control.getState().cluster(), latest)
-        && GarbageRules.hasNewerObjects(latest, storedKeys)) {
-      LOGGER.warn(
-          "object [{}] of shard {} is missing. It is uploaded again at feature level 3, below"
-              + " which garbage collection would delete the shard's objects of a higher generation",
-          missingKey,
-          shardId);
-      deferredShards.add(shardId);
-      return;
-    }
+
     TransferPool.waitForResult(
         control
             .submit(

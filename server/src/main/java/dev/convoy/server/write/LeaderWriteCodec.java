@@ -12,7 +12,6 @@ import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.model.proto.LeaderWriteResponse;
@@ -41,8 +40,7 @@ public final class LeaderWriteCodec {
             .setEpoch(forwarded.epoch())
             .setTimeoutMillis(options.timeout().toMillis())
             .setRefresh(options.refresh());
-    if (options.forwardedCredential() != null
-        && FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
+    if (options.forwardedCredential() != null) {
       request.setCredential(options.forwardedCredential());
     }
     Set<String> targets = new HashSet<>();

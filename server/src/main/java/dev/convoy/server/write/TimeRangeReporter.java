@@ -7,7 +7,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
@@ -99,9 +98,7 @@ public final class TimeRangeReporter implements Closeable {
   }
 
   private void schedulePass(ClusterState state) {
-    if (!unfinishedUuids.isEmpty()
-        && FeatureLevel.BRANCHES.isActive(state.cluster())
-        && isPassScheduled.compareAndSet(false, true)) {
+    if (!unfinishedUuids.isEmpty() && isPassScheduled.compareAndSet(false, true)) {
       var _ = thread.schedule(this::runPass, PASS_DELAY.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
@@ -130,8 +127,7 @@ public final class TimeRangeReporter implements Closeable {
       IndexInfo index = previousPassUuids.contains(uuid) ? state.indices().get(uuid) : null;
       for (int shard = 0; index != null && shard < index.getShardCount(); shard++) {
         ShardPlacement placement = requireNonNull(state.shards().get(new ShardId(uuid, shard)));
-        if (placement.getPrimary().equals(nodeName)
-            && Generations.isReportDue(state.cluster(), index, shard)) {
+        if (placement.getPrimary().equals(nodeName) && Generations.isReportDue(index, shard)) {
           due.add(placement);
         }
       }

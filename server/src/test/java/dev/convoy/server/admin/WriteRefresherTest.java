@@ -81,6 +81,8 @@ class WriteRefresherTest {
 
   @Test
   void deadNodeIsSkippedOnlyAfterItHasStoppedServing() {
+    metadata.setCommandHandler(
+        _ -> CompletableFuture.completedFuture(CommandResult.getDefaultInstance()));
     duringAttempt =
         () ->
             metadata.applyDelta(

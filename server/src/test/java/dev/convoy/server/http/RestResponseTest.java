@@ -15,7 +15,7 @@ class RestResponseTest {
       builder.addShard(new ShardId(indexUuid, 0), null, 1000);
     }
     RestResponse response =
-        RestResponse.ofAcknowledgement().withCheckpoint(builder.build(false).toString());
+        RestResponse.ofAcknowledgement().withCheckpoint(builder.build().toString());
     assertThat(CheckpointToken.parse(response.headers().get("X-Convoy-Checkpoint")))
         .isEqualTo(new CheckpointToken(CheckpointToken.NO_EPOCH, Map.of()));
   }

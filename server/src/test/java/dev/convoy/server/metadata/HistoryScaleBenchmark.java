@@ -249,7 +249,7 @@ class HistoryScaleBenchmark {
   }
 
   private static void measureHeap(ClusterState state) {
-    ByteString snapshot = MetadataCodec.compress(state.toSnapshot(), state.cluster());
+    ByteString snapshot = MetadataCodec.compress(state.toSnapshot());
     long emptyBytes = measureHeapBytes();
     long startNanos = System.nanoTime();
     ClusterState copy =
@@ -368,7 +368,7 @@ class HistoryScaleBenchmark {
             work.run();
             MetadataDelta delta = controller.takeDelta();
             if (delta != null) {
-              ByteString entry = MetadataCodec.compress(delta, controller.getState().cluster());
+              ByteString entry = MetadataCodec.compress(delta);
               MetadataDelta decoded =
                   MetadataCodec.decompress(entry, MetadataDelta.newBuilder()).build();
               deltaBytes +=
@@ -437,8 +437,7 @@ class HistoryScaleBenchmark {
       StateHistory.Step change = history.getChangeWithoutSnapshot(poll.request().getKnownVersion());
       return Optional.of(
           MetadataCodec.compress(
-              poll.createResponse(change.base(), state, change.delta(), 0, OptionalLong.empty()),
-              state.cluster()));
+              poll.createResponse(change.base(), state, change.delta(), 0, OptionalLong.empty())));
     }
 
     private void reportShards(Function<ShardPlacement, Stream<ShardReport.Builder>> createReports) {

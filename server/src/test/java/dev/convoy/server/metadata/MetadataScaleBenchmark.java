@@ -55,10 +55,7 @@ class MetadataScaleBenchmark {
           "%d shards: %d MB heap per copy of the state, %d kB snapshot",
           home.getNode(0).getState().shards().size(),
           (measureHeapBytes() - emptyHeapBytes) / 6_000_000,
-          MetadataCodec.compress(
-                      home.getNode(0).getState().toSnapshot(), home.getNode(0).getState().cluster())
-                  .size()
-              / 1_000);
+          MetadataCodec.compress(home.getNode(0).getState().toSnapshot()).size() / 1_000);
 
       long startNanos = System.nanoTime();
       east.follow(home);

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
@@ -20,7 +19,6 @@ import dev.convoy.server.metadata.client.ListenerSubscription;
 import dev.convoy.server.metadata.client.MessageParts;
 import dev.convoy.server.metadata.client.MetadataCodec;
 import dev.convoy.server.metadata.raft.StateHistory;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,8 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MetadataSizeTest {
-  private static final ClusterInfo UPGRADED =
-      ClusterInfo.newBuilder().setFeatureLevel(FeatureLevel.BRANCHES.getNumber()).build();
 
   private final Random random = new Random(1);
 
@@ -46,7 +42,7 @@ class MetadataSizeTest {
     List<String> mappings = List.of(generateText(45_000), generateText(45_000));
     MetadataEntry snapshot = createSnapshot(67_200, mappings);
 
-    ByteString bytes = MetadataCodec.compress(snapshot, UPGRADED);
+    ByteString bytes = MetadataCodec.compress(snapshot);
     MetadataEntry decoded = MetadataCodec.decompress(bytes, MetadataEntry.newBuilder()).build();
 
     assertThat(bytes.size()).isLessThan(1_000_000);
@@ -55,16 +51,13 @@ class MetadataSizeTest {
   }
 
   @Test
-  void firstFeatureLevelWritesOneFrameOfPlainProtobuf() throws IOException {
+  void readsVersionOneAsOneFrameOfPlainProtobuf() {
     MetadataEntry snapshot = createSnapshot(4, List.of(generateText(2_000_000), ""));
 
-    ByteString bytes = MetadataCodec.compress(snapshot, ClusterInfo.getDefaultInstance());
+    ByteString bytes =
+        ByteString.copyFrom(new byte[] {1})
+            .concat(ByteString.copyFrom(Zstd.compress(snapshot.toByteArray())));
 
-    assertThat(bytes.byteAt(0)).isOne();
-    assertThat(MessageParts.split(bytes)).hasSize(1);
-    try (var frame = new ZstdInputStreamNoFinalizer(bytes.substring(1).newInput())) {
-      assertThat(MetadataEntry.parseFrom(frame).equals(snapshot)).isTrue();
-    }
     assertThat(MetadataCodec.decompress(bytes, MetadataEntry.newBuilder()).build().equals(snapshot))
         .isTrue();
   }
@@ -81,7 +74,7 @@ class MetadataSizeTest {
   @Test
   void damagedOrTruncatedFrameNeverDecodesToAnotherState() {
     MetadataEntry snapshot = createSnapshot(6, List.of(generateText(40), generateText(40)));
-    byte[] intact = MetadataCodec.compress(snapshot, UPGRADED).toByteArray();
+    byte[] intact = MetadataCodec.compress(snapshot).toByteArray();
     for (int offset = 1; offset < intact.length; offset++) {
       byte[] flipped = intact.clone();
       flipped[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
@@ -102,7 +95,7 @@ class MetadataSizeTest {
   @Test
   void partsOfAnAbandonedEntryHaveNoEffect() {
     ByteString message =
-        MetadataCodec.compress(createSnapshot(1, List.of(generateText(4_000_000))), UPGRADED);
+        MetadataCodec.compress(createSnapshot(1, List.of(generateText(4_000_000))));
     List<ByteString> parts = MessageParts.split(message);
     var receiver = new MessageParts();
 
@@ -183,7 +176,10 @@ class MetadataSizeTest {
 
   private static MetadataEntry createSnapshot(int indexCount, List<String> mappings) {
     MetadataDelta.Builder delta =
-        MetadataDelta.newBuilder().setVersion(7).setCluster(UPGRADED).addRemovedIndices(-1);
+        MetadataDelta.newBuilder()
+            .setVersion(7)
+            .setCluster(ClusterInfo.getDefaultInstance())
+            .addRemovedIndices(-1);
     for (int number = 0; number < indexCount; number++) {
       delta.addIndices(
           IndexInfo.newBuilder()

@@ -159,21 +159,6 @@ class TailImportTest extends ThreeRegionTestCase {
   }
 
   @Test
-  void forkedTailWaitsForTheUpgrade() throws IOException {
-    home.startTerm(1, 1);
-    east.startTerm(2, 1);
-    appendDocument(home);
-    appendDocument(east);
-
-    assertThatThrownBy(() -> east.importTail(home)).hasMessageContaining("upgraded");
-    east.importTail(west);
-    east.startEpoch(2);
-    east.importTail(home);
-
-    assertContents(east);
-  }
-
-  @Test
   void eachRecordOfAForkedTailCrossesOnce() throws IOException {
     home.startEpoch(1);
     writeParcels(home, 0, 100);

@@ -1,11 +1,8 @@
 package dev.convoy.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
 import dev.convoy.protocol.replication.log.SavedLog;
 import java.io.IOException;
@@ -17,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DamageDirectoryTest {
   /** An older release deletes the files in shards/ of every copy that damaged/ lists. */
   @Test
-  void filesStayInPlaceOnlyOnceNoOlderReleaseCanStart(@TempDir Path root) throws IOException {
+  void filesStayInPlaceIfTheirSavedLogCannotBeWritten(@TempDir Path root) throws IOException {
     var records = new RecoveredCopy(new ShardId(1, 0), 7, 0, 0);
     try (var directory = new DataDirectory(root)) {
       DamageDirectory damage = directory.getDamageDirectory();
@@ -25,23 +22,8 @@ class DamageDirectoryTest {
       // Unlike a permission, this also stops root.
       Files.createDirectories(source.resolve("saved.log"));
 
-      assertThatIOException()
-          .isThrownBy(
-              () ->
-                  damage.addCopy(
-                      source,
-                      records,
-                      SavedLog.Content.EMPTY,
-                      createCluster(FeatureLevel.BRANCHES)));
-      assertThat(damage.listCopyIds()).isEmpty();
-
-      damage.addCopy(
-          source, records, SavedLog.Content.EMPTY, createCluster(FeatureLevel.SAFETY_RULES));
+      damage.addCopy(source, records, SavedLog.Content.EMPTY);
       assertThat(damage.findNewestCopy(records.getShardId()).path()).isEqualTo(source);
     }
-  }
-
-  private static ClusterInfo createCluster(FeatureLevel level) {
-    return ClusterInfo.newBuilder().setFeatureLevel(level.getNumber()).build();
   }
 }

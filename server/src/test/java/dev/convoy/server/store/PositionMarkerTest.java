@@ -117,15 +117,6 @@ class PositionMarkerTest {
     assertThat(bootAndDetectRestore(laterBackup)).isTrue();
   }
 
-  @Test
-  void earlierFeatureLevelStoresNoPosition() throws Exception {
-    setFeatureLevel(FeatureLevel.BRANCHES);
-    uploadCommit();
-
-    assertThat(region.store.objects)
-        .containsOnlyKeys(region.getPlacement().getCommit().getManifestKey());
-  }
-
   private boolean bootAndDetectRestore(ClusterState state) throws Exception {
     region.bootFrom(state);
     new PositionMarker("checker", region.control, region.store).checkEndedBoots();

@@ -232,7 +232,7 @@ class StoreMaintenanceTest {
     assignPrimary(region.getPlacement().toBuilder().setCollectedStart(1));
     runMaintenance(Duration.ofHours(1));
 
-    assertThat(region.getPlacement().getDamagedObjectsList()).isEmpty();
+    assertThat(region.getPlacement().getDamagedObjectsList()).hasSize(1);
     assertThat(region.store.objects).containsKey(newerKey);
   }
 
@@ -251,7 +251,7 @@ class StoreMaintenanceTest {
       assignPrimary(
           ShardPlacement.newBuilder()
               .setKey(shardId.toKey())
-              .setTerm(2)
+              .setTerm(1)
               .setCommit(commit.toBuilder().setManifestKey(key)));
     }
     int objectCount = region.store.objects.size();

@@ -27,33 +27,16 @@ import org.junit.jupiter.api.parallel.Execution;
 class RollingUpgradeTest {
   @RegisterExtension
   final TestCluster cluster =
-      new TestCluster(3, 3).withInitialClassPath(() -> getRelease().buildClassPath());
+      new TestCluster(3, 3).withInitialClassPath(Release.LAST::buildClassPath);
 
   private final UpgradeLoad load = new UpgradeLoad();
 
   /** Receives the rollovers, because a follower forwards only document writes. */
   private String leaderRegion = "east";
 
-  /** Returns the release that the nodes start from. */
-  Release getRelease() {
-    return Release.LAST;
-  }
-
   @BeforeEach
-  void createFlushedDataAndUnmergedTail() {
-    RestClient home = cluster.getClient("home");
-    load.createIndices(home);
-    sendBulks(home, 5);
-    cluster.waitUntilConverged("*");
-    cluster.listRegions().forEach(region -> cluster.getClient(region).post("/_flush", null));
-    sendBulks(home, 5);
-    cluster.waitUntilConverged("*");
-    cluster.getControl().partition("home", "east");
-    cluster.getControl().partition("home", "west");
-    sendBulks(home, 5);
-    RestClient east = cluster.getClient("east");
-    waitUntilAsserted(() -> east.get("/_failover/writable"));
-    sendBulks(east, 5);
+  void createData() {
+    load.createFlushedDataAndUnmergedTail(cluster);
   }
 
   @Test
@@ -63,7 +46,7 @@ class RollingUpgradeTest {
     cluster.getControl().heal();
     upgradeNode("east-0");
     upgradeNode("east-1");
-    assertThat(getFeatureLevel("east-0")).isEqualTo(getRelease().getFeatureLevel().getNumber());
+    assertThat(getFeatureLevel("east-0")).isEqualTo(Release.LAST.getFeatureLevel().getNumber());
     upgradeNode("east-2");
     finishUpgrade();
   }
@@ -80,13 +63,12 @@ class RollingUpgradeTest {
     finishUpgrade();
 
     cluster.getControl().stop("west-1");
-    cluster.getControl().setNodeClassPath("west-1", getRelease().buildClassPath());
+    cluster.getControl().setNodeClassPath("west-1", Release.LAST.buildClassPath());
     assertThatThrownBy(() -> cluster.getControl().start("west-1"))
         .hasMessageContaining("west-1 exited");
     assertThat(cluster.getDataDirectory("west-1").resolveSibling("output.log"))
         .content()
-        // The first release refuses the marker directory in raft/, and names no version.
-        .containsPattern("Exception: .*version|raft was created with another");
+        .containsPattern("Exception: .*version");
     assertThat(cluster.getDataDirectory("west-1"))
         .isDirectoryNotContaining("glob:**/raft-corrupt-*");
     upgradeNode("west-1");
@@ -105,11 +87,11 @@ class RollingUpgradeTest {
             waitUntilAsserted(() -> cluster.getClient(region).get("/*/_count?max_staleness=2s"));
           }
         });
-    sendBulks(cluster.getClient("east"), 5);
+    load.sendBulks(cluster.getClient("east"), 5);
     cluster.waitUntilConverged("*");
     cluster.getClient("home").post("/_failover/promote", null);
     leaderRegion = "home";
-    sendBulks(cluster.getClient("home"), 5);
+    load.sendBulks(cluster.getClient("home"), 5);
     cluster.waitUntilConverged("*");
     for (String region : cluster.listRegions()) {
       waitUntilAsserted(() -> load.assertDocuments(cluster.getClient(region)));
@@ -156,12 +138,6 @@ class RollingUpgradeTest {
     List<String> nodes =
         cluster.listNodes(region).stream().filter(node -> !node.equals(excludedNode)).toList();
     return cluster.getClient(nodes.get(round % nodes.size()));
-  }
-
-  private void sendBulks(RestClient client, int bulkCount) {
-    for (int bulk = 0; bulk < bulkCount; bulk++) {
-      load.sendBulk(client);
-    }
   }
 
   private int getFeatureLevel(String nodeOrRegion) {

@@ -1,8 +1,10 @@
 package dev.convoy.system.upgrade;
 
+import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
+import dev.convoy.system.fixture.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,30 @@ final class UpgradeLoad {
   private int bulkCount;
   private String checkpoint;
 
-  void createIndices(RestClient client) {
+  /** Leaves east as the leader, and home cut off with a tail. */
+  void createFlushedDataAndUnmergedTail(TestCluster cluster) {
+    RestClient home = cluster.getClient("home");
+    createIndices(home);
+    sendBulks(home, 5);
+    cluster.waitUntilConverged("*");
+    cluster.listRegions().forEach(region -> cluster.getClient(region).post("/_flush", null));
+    sendBulks(home, 5);
+    cluster.waitUntilConverged("*");
+    cluster.getControl().partition("home", "east");
+    cluster.getControl().partition("home", "west");
+    sendBulks(home, 5);
+    RestClient east = cluster.getClient("east");
+    waitUntilAsserted(() -> east.get("/_failover/writable"));
+    sendBulks(east, 5);
+  }
+
+  void sendBulks(RestClient client, int count) {
+    for (int bulk = 0; bulk < count; bulk++) {
+      sendBulk(client);
+    }
+  }
+
+  private void createIndices(RestClient client) {
     client.put(
         "/_index_template/events",
         """

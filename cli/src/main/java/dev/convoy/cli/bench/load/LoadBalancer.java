@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Sends writes round-robin to the nodes of any region that pass {@code /_failover/writable}. While
  * no node passes, writes wait. A write is never sent twice. Thread-safe.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Every failure reaches the request's own future.
+// Every failure reaches the future of its request, and futures are compared by identity.
+@SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"})
 public final class LoadBalancer implements AutoCloseable {
   /** After this many consecutive checks without a response, a node's outstanding writes fail. */
   static final int MAX_UNANSWERED_CHECKS = 3;

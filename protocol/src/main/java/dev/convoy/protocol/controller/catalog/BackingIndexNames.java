@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.catalog;
 
 import dev.convoy.model.Epochs;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.settings.Names;
@@ -50,9 +49,6 @@ public final class BackingIndexNames {
 
   private static String formatSuffix(ClusterInfo cluster) {
     long epochNumber = Epochs.getNumber(cluster.getEpoch());
-    if (!FeatureLevel.BRANCHES.isActive(cluster)) {
-      return epochNumber > 1 ? "-e" + epochNumber : "";
-    }
     String branchKey = CatalogMarks.formatKey(CatalogMarks.getBranchStart(cluster));
     if (epochNumber == 1
         && cluster.getCatalog().getSeenVersionsMap().keySet().stream()

@@ -6,8 +6,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.TimeRanges;
-import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RecordTimeRanges;
@@ -37,14 +35,9 @@ public final class Generations {
 
   public Generations() {}
 
-  /**
-   * Returns whether the primary of {@code shard} must report its time ranges. Below {@link
-   * FeatureLevel#BRANCHES}, a later write or tail would not widen them.
-   */
-  public static boolean isReportDue(ClusterInfo cluster, IndexInfo index, int shard) {
-    return FeatureLevel.BRANCHES.isActive(cluster)
-        && RunningTime.isRolledOver(index)
-        && !index.getFinishedShardsList().contains(shard);
+  /** Returns whether the primary of {@code shard} must report its time ranges. */
+  public static boolean isReportDue(IndexInfo index, int shard) {
+    return RunningTime.isRolledOver(index) && !index.getFinishedShardsList().contains(shard);
   }
 
   /** Returns the command that must commit before {@code ranges} are written to a generation. */
@@ -62,9 +55,6 @@ public final class Generations {
   static IndexInfo recordWindow(Transaction transaction, String streamName) {
     StreamInfo stream = requireNonNull(transaction.getState().streams().get(streamName));
     IndexInfo writeIndex = transaction.getWriteIndex(stream);
-    if (!FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
-      return writeIndex;
-    }
     List<Long> predecessors =
         stream.getIndexUuidsList().subList(0, stream.getIndexUuidsCount() - 1);
     Set<Long> recent = findRecentUuids(transaction, writeIndex, transaction.getRunningMillis());
@@ -155,9 +145,7 @@ public final class Generations {
    * Removes the generations that live events need no longer check from the write indices' windows.
    */
   public void shrinkWindowsIfDue(Transaction transaction) {
-    if (!FeatureLevel.BRANCHES.isActive(transaction.getCluster())
-        || transaction.isCatalogBlocked()
-        || !shrinkInterval.isDue(transaction.getRunningMillis())) {
+    if (transaction.isCatalogBlocked() || !shrinkInterval.isDue(transaction.getRunningMillis())) {
       return;
     }
     for (StreamInfo stream : transaction.getState().streams().values()) {

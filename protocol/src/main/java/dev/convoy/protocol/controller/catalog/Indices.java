@@ -6,7 +6,6 @@ import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
@@ -58,7 +57,7 @@ public final class Indices {
     }
     IndexSettings.validate(request.getSettingsMap());
     IndexSettings.checkResetKeys(request.getResetSettingsList());
-    IndexSettings.checkFeatureLevel(transaction.getCluster(), request.getSettingsMap());
+    IndexSettings.checkCapability(transaction.getCluster(), request.getSettingsMap());
     TemplateContent content =
         (template == null ? TemplateContent.EMPTY : template.composeContent(transaction.getState()))
             .overrideWith(
@@ -69,7 +68,7 @@ public final class Indices {
                     List.of()));
     String mapping = buildMapping(transaction, content, false);
     IndexInfo.Builder index = describeNewIndex(transaction, content.settings(), 1);
-    if (index.getShardCount() > 1 && FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
+    if (index.getShardCount() > 1) {
       index.setUuid(
           transaction.generateIndexUuid(
               uuid -> DocumentRouting.applyTag(uuid, name, index.getShardCount())));
@@ -121,7 +120,7 @@ public final class Indices {
         .putAllSettings(settings)
         .setMappingVersion(1)
         .setTemplateUnverified(Completeness.mayLackCatalogChange(transaction.getCluster()))
-        .setUsesLocalIncarnations(FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster()))
+        .setUsesLocalIncarnations(true)
         .setOrigin(transaction.createOrigin());
   }
 
@@ -133,7 +132,7 @@ public final class Indices {
 
   /** Returns the mapping of {@code content}, whose aliases and normalizers may name nothing yet. */
   static String mergeLayers(Transaction transaction, TemplateContent content) {
-    IndexSettings.checkFeatureLevel(transaction.getCluster(), content.settings());
+    IndexSettings.checkCapability(transaction.getCluster(), content.settings());
     MappingMerger merger = transaction.getMappingMerger();
     Map<String, String> settings = content.settings();
     List<String> layers = content.mappings().stream().filter(json -> !json.isEmpty()).toList();
@@ -198,7 +197,6 @@ public final class Indices {
     for (long uuid : skipDeletedIndices(transaction, request.getIndexUuidsList())) {
       IndexInfo index = getWritableIndex(transaction, uuid);
       if (request.getDynamic()
-          && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
           && FieldTypeConflicts.hasConflict(index.getMappingJson(), request.getMappingJson())) {
         // The primary validates again against this state, so a rejected document adds no field.
         continue;
@@ -224,7 +222,7 @@ public final class Indices {
   public static void updateSettings(Transaction transaction, UpdateIndexSettings request) {
     SettingsChange change = IndexSettings.expandRemovals(request.getChange());
     IndexSettings.validate(change.getUpdatedMap());
-    IndexSettings.checkFeatureLevel(transaction.getCluster(), change.getUpdatedMap());
+    IndexSettings.checkCapability(transaction.getCluster(), change.getUpdatedMap());
 
     List<String> keys =
         Lists.computeUnion(change.getUpdatedMap().keySet(), change.getRemovedList());

@@ -96,27 +96,16 @@ public final class CatalogMirror {
     }
   }
 
-  /**
-   * Also stores the leader's {@code versionTag}. A partial catalog that reaches {@link
-   * FeatureLevel#SAFETY_RULES} stores another tag, so that its next poll gets the snapshot from
-   * which {@link FollowedNames} starts.
-   */
+  /** Also stores the leader's {@code versionTag}. */
   public static void applyWithTag(
       Transaction transaction, MetadataDelta update, OmittedIndices omitted, long versionTag) {
-    boolean recordedNames = FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster());
+
     if (update.hasCluster()) {
       new CatalogMirror(transaction, update, omitted).applyUpdate();
     }
-    boolean needsSnapshot =
-        !recordedNames
-            && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
-            && update.getBaseVersion() != 0
-            && transaction.getCluster().getCatalog().getPartial();
+
     transaction.updateCluster(
-        cluster ->
-            cluster
-                .getCatalogBuilder()
-                .setAppliedVersionTag(needsSnapshot ? ~versionTag : versionTag));
+        cluster -> cluster.getCatalogBuilder().setAppliedVersionTag(versionTag));
   }
 
   private void applyUpdate() {
@@ -322,8 +311,7 @@ public final class CatalogMirror {
   private boolean wasReportedToLeader(IndexInfo index) {
     String name = transaction.getCluster().getName();
     IndexOrigin origin = index.getOrigin();
-    return FeatureLevel.SAFETY_RULES.isActive(leader)
-        && !leader.getCatalog().getHasLimitedScope()
+    return !leader.getCatalog().getHasLimitedScope()
         && MemberReports.getRound(leader, name) > 0
         && !leader.getFailover().getUnadoptedClustersList().contains(name)
         && origin.getVersion() > 0

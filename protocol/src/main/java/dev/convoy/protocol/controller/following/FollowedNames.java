@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.following;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -47,9 +46,8 @@ public final class FollowedNames {
         .map(ClusterState::getAccessName)
         .filter(AutoFollowPattern.createMatcher(patterns))
         .forEach(names::add);
-    // A controller of an earlier release would skip names without updating the record.
-    if ((hasEarlierSkips || leader.getPartial() || !skippedIndices.isEmpty())
-        && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+
+    if ((hasEarlierSkips || leader.getPartial() || !skippedIndices.isEmpty())) {
       putRecord(transaction, patterns, names);
     } else {
       // Every name of a partial catalog counts as possibly skipped, until the next snapshot.

@@ -168,7 +168,7 @@ public final class Following {
         && canLeaderAdopt(catalog);
   }
 
-  /** A leader below the feature level {@code BRANCHES} has no incarnation and takes no offer. */
+  /** False until a catalog that was migrated from the first release has been polled again. */
   private static boolean canLeaderAdopt(CatalogInfo catalog) {
     return catalog.getLatestBranch().getIncarnation() != 0;
   }

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.leadership;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.BootInfo;
 import dev.convoy.model.proto.BootPosition;
 import dev.convoy.model.proto.ClusterInfo;
@@ -22,7 +21,7 @@ public final class BootPositions {
 
   /** Without a boot id, the positions of a copy of the cluster would pass for its own. */
   public static boolean isMaintained(ClusterInfo cluster) {
-    return FeatureLevel.SAFETY_RULES.isActive(cluster) && cluster.getBoot().getCount() > 0;
+    return cluster.getBoot().getCount() > 0;
   }
 
   /** {@code state} must be committed. */

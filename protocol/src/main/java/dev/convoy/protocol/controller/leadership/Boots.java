@@ -5,11 +5,8 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.BootInfo;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.catalog.Revocations;
 import dev.convoy.protocol.controller.following.Following;
-import dev.convoy.protocol.controller.merge.TailSources;
-import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,15 +125,7 @@ public final class Boots {
         cluster -> cluster.setUuid(uuid).getBootBuilder().setOriginalUuid(getOriginalUuid(before)));
     BootPositions.cancelChecks(transaction);
     Revocations.setMayLackRevocation(transaction, true);
-    if (Leadership.isLeader(before) && !FeatureLevel.BRANCHES.isActive(before)) {
-      // This level has neither packed epochs nor their proofs.
-      Leadership.resign(transaction, before.getEpoch() + 1);
-      for (IndexInfo index : transaction.getState().indices().values()) {
-        List<String> holders =
-            Lists.computeUnion(index.getIncompleteClustersList(), List.of(before.getUuid()));
-        transaction.putIndex(TailSources.setIncomplete(index.toBuilder(), holders).build());
-      }
-    } else if (Leadership.isLeader(before)) {
+    if (Leadership.isLeader(before)) {
       Leadership.resign(transaction, EpochProofs.getLowestEpochAbove(before.getEpoch()));
       Completeness.markIncomplete(transaction);
     }

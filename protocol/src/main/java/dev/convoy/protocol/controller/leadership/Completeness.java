@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.leadership;
 
 import dev.convoy.model.Branch;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LeadershipInfo;
@@ -22,7 +21,7 @@ public final class Completeness {
 
   private Completeness() {}
 
-  /** Returns false while the cluster is joining, or is below {@link FeatureLevel#BRANCHES}. */
+  /** Returns false while the cluster is joining. */
   public static boolean isTracked(ClusterInfo cluster) {
     return !cluster.getLeadership().getLineage().isEmpty();
   }
@@ -63,13 +62,10 @@ public final class Completeness {
     return incarnation < cluster.getLeadership().getCatalogUnverifiedSince();
   }
 
-  /**
-   * Starts over if the cluster has changed its lineage or its feature level since the last call.
-   */
+  /** Starts over if the cluster has changed its lineage since the last call. */
   public static void trackLineage(Transaction transaction) {
     ClusterInfo current = transaction.getCluster();
-    boolean isActive = FeatureLevel.BRANCHES.isActive(current);
-    String lineage = isActive ? current.getCatalog().getLineage() : "";
+    String lineage = current.getCatalog().getLineage();
     if (lineage.equals(current.getLeadership().getLineage())) {
       return;
     }
@@ -78,12 +74,10 @@ public final class Completeness {
         !Leadership.isLeader(current) && CatalogMirror.getAppliedVersion(current) == 0;
     transaction.updateCluster(
         cluster ->
-            cluster
-                .setIncarnation(isActive ? cluster.getIncarnation() : 0)
-                .setLeadership(
-                    LeadershipInfo.newBuilder()
-                        .setLineage(lineage)
-                        .setCompletionId(lacksCatalog ? 0 : INITIAL_COMPLETION_ID)));
+            cluster.setLeadership(
+                LeadershipInfo.newBuilder()
+                    .setLineage(lineage)
+                    .setCompletionId(lacksCatalog ? 0 : INITIAL_COMPLETION_ID)));
     if (!lineage.isEmpty() && Leadership.isLeader(current)) {
       Incarnations.beginAbove(transaction, Branch.getLocalIncarnation(transaction.getCluster()));
       EpochProofs.recordCurrent(transaction, current.getUuid());

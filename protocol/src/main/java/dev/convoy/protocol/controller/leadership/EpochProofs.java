@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.leadership;
 
 import dev.convoy.model.Epochs;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -76,16 +75,7 @@ public final class EpochProofs {
 
   /** Adds another cluster's records. An own epoch that is unknown here is evidence of a restore. */
   public static void mergeRecords(Transaction transaction, List<EpochRecord> records) {
-    if (!records.isEmpty() && !Completeness.isTracked(transaction.getCluster())) {
-      // Only a leader that has raised the feature level makes records. This cluster missed that,
-      // or has forgotten it if it was that leader.
-      Upgrades.raiseLevel(transaction, FeatureLevel.BRANCHES.getNumber());
-      Completeness.trackLineage(transaction);
-      String ownUuid = transaction.getCluster().getUuid();
-      if (records.stream().anyMatch(record -> record.getLeaderUuid().equals(ownUuid))) {
-        Boots.markRestored(transaction);
-      }
-    }
+
     ClusterInfo cluster = transaction.getCluster();
     List<EpochRecord> known = cluster.getLeadership().getEpochsList();
     if (!Completeness.isTracked(cluster) || known.containsAll(records)) {

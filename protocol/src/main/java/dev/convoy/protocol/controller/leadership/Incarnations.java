@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.leadership;
 
 import dev.convoy.model.Branch;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
@@ -38,12 +37,8 @@ public final class Incarnations {
   /**
    * Begins an incarnation above the current one and {@code lowerBound}. Its number is at least the
    * wall-clock time in seconds, which orders it after those that a restored cluster has forgotten.
-   * Does nothing below {@link FeatureLevel#BRANCHES}.
    */
   public static void beginAbove(Transaction transaction, long lowerBound) {
-    if (!FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
-      return;
-    }
     long highest = Math.max(lowerBound, transaction.getCluster().getIncarnation());
     long clockSeconds = TimeUnit.MILLISECONDS.toSeconds(transaction.getNowMillis());
     long number =
@@ -61,7 +56,7 @@ public final class Incarnations {
   /** Lets a merge tell the writes of this boot from those that a restore has forgotten. */
   private static void recordInBoot(Transaction transaction, long incarnation) {
     ClusterInfo current = transaction.getCluster();
-    if (FeatureLevel.SAFETY_RULES.isActive(current) && Leadership.isLeader(current)) {
+    if (Leadership.isLeader(current)) {
       List<Long> earlier = current.getBoot().getIncarnationsList();
       List<Long> retained =
           earlier.subList(Math.max(0, earlier.size() + 1 - MAX_RECORDED_PER_BOOT), earlier.size());
@@ -81,7 +76,7 @@ public final class Incarnations {
    */
   public static void observeIncarnation(Transaction transaction, long incarnation) {
     ClusterInfo current = transaction.getCluster();
-    if (incarnation <= current.getIncarnation() || !FeatureLevel.BRANCHES.isActive(current)) {
+    if (incarnation <= current.getIncarnation()) {
       return;
     }
     if (Leadership.isLeader(current)) {

@@ -1,6 +1,5 @@
 package dev.convoy.protocol.controller.leadership;
 
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.LeaderRecord;
@@ -22,7 +21,7 @@ public final class LeaderRecords {
 
   /** A follower maintains the record too, because its backup can be from when it led. */
   public static boolean isMaintained(ClusterInfo cluster) {
-    return FeatureLevel.SAFETY_RULES.isActive(cluster) && Completeness.isTracked(cluster);
+    return Completeness.isTracked(cluster);
   }
 
   /**

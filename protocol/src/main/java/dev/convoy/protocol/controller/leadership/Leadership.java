@@ -5,7 +5,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.Capability;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.FailoverInfo;
@@ -179,9 +178,8 @@ public final class Leadership {
     ClusterInfo cluster = state.cluster();
     // A promoted follower shares the lineage also with the members that it has never heard from.
     boolean isShared =
-        !FeatureLevel.BRANCHES.isActive(cluster)
-            || cluster.getLeadership().getMembersMap().values().stream()
-                .anyMatch(member -> member.hasBoot() || cluster.getCatalog().getJoinedEpoch() != 0);
+        cluster.getLeadership().getMembersMap().values().stream()
+            .anyMatch(member -> member.hasBoot() || cluster.getCatalog().getJoinedEpoch() != 0);
     return !isShared
         || (state.omitDeletedIndices().indices().isEmpty() && cluster.getEpoch() == Epochs.FIRST);
   }

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.leadership;
 
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Member;
@@ -231,14 +230,11 @@ public final class MemberReports {
     }
   }
 
-  /** Returns the new round, which is 0 below {@link FeatureLevel#BRANCHES}. */
+  /** Returns the new round. */
   private static long requestReports(Transaction transaction, List<String> members) {
     ClusterInfo current = transaction.getCluster();
     setUnadopted(
         transaction, Lists.computeUnion(current.getFailover().getUnadoptedClustersList(), members));
-    if (!FeatureLevel.BRANCHES.isActive(current)) {
-      return 0;
-    }
     long round = current.getLeadership().getLastRound() + 1;
     transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setLastRound(round));
     members.forEach(

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.leadership;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataHistory;
 import dev.convoy.model.proto.MetadataPosition;
@@ -90,9 +89,6 @@ public final class MetadataRollbacks {
 
   /** Call it in the first transaction after a boot. */
   static void beginBranch(Transaction transaction, long branchId) {
-    if (!FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
-      return;
-    }
     transaction.updateCluster(
         cluster -> {
           MetadataHistory.Builder history = cluster.getHistoryBuilder();
@@ -161,9 +157,8 @@ public final class MetadataRollbacks {
    * identifies a deleted index.
    */
   private static boolean mayHaveLeadingGenerations(ClusterInfo cluster) {
-    return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        && (!cluster.getBoot().getOriginalUuid().isEmpty()
-            || cluster.getHistory().getAcceptanceNumber() != 0);
+    return (!cluster.getBoot().getOriginalUuid().isEmpty()
+        || cluster.getHistory().getAcceptanceNumber() != 0);
   }
 
   public static void recordOrphans(Transaction transaction, RecordOrphanedIndices sweep) {

@@ -3,7 +3,6 @@ package dev.convoy.protocol.controller.leadership;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.format.Capability;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -150,7 +149,7 @@ public final class RoleChanges {
     if (!index.hasFollow() && !change.getWasLeader()) {
       // A local index enters the shared catalog only now.
       updated.setOrigin(transaction.createOrigin()).clearStreamOrigin().setWasLocal(true);
-      updated.setCreatedOutsideCatalog(FeatureLevel.BRANCHES.isActive(cluster));
+      updated.setCreatedOutsideCatalog(true);
     }
     UnfollowedCopies.recordOwnSettings(transaction, updated);
     IndexMerges.endJoinIfVisible(updated);

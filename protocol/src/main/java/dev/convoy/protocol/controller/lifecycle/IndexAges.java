@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.lifecycle;
 
 import dev.convoy.model.RunningTime;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.state.RunningClock;
@@ -55,13 +54,7 @@ public final class IndexAges {
    */
   public static IndexInfo convertTimes(
       Transaction transaction, ClusterInfo source, IndexInfo remote) {
-    if (!source.hasRunningMillis() || !FeatureLevel.BRANCHES.isActive(source)) {
-      // Controllers of the first release copy running times without converting them.
-      return clearRunningTimes(remote).toBuilder()
-          .setRetentionStartRunningMillis(
-              transaction.getRunningMillis() - computeMinAgeMillis(transaction, source, remote))
-          .build();
-    }
+
     long offsetMillis = transaction.getRunningMillis() - RunningTime.getMillis(source);
     IndexInfo local = transaction.getState().indices().get(remote.getUuid());
     long createdMillis = RunningTime.getCreatedMillis(remote) + offsetMillis;
@@ -153,21 +146,6 @@ public final class IndexAges {
         .clearRolledOverRunningMillis()
         .clearRetentionStartRunningMillis()
         .build();
-  }
-
-  /** Returns the least age of {@code remote} that a source of the first feature level shows. */
-  private static long computeMinAgeMillis(
-      Transaction transaction, ClusterInfo source, IndexInfo remote) {
-    IndexInfo local = transaction.getState().indices().get(remote.getUuid());
-    if (local == null || local.getRolledOverMillis() != remote.getRolledOverMillis()) {
-      return 0;
-    }
-    long ageMillis =
-        transaction.getRunningMillis() - getRetentionStartMillis(transaction.getCluster(), local);
-    return Math.clamp(
-        ageMillis,
-        0,
-        source.hasRunningMillis() ? computeStoredAgeMillis(source, remote) : Long.MAX_VALUE);
   }
 
   private static long computeStoredAgeMillis(ClusterInfo cluster, IndexInfo index) {

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.lifecycle;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
@@ -14,20 +13,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Repairs a catalog of the last release. When a leader's shorter policy replaced a follower's, that
- * release moved the existing local indices to a copy, and left later ones to the leader's policy.
- * The copy still shows how long local data was meant to be kept.
+ * Repairs a catalog of 0.2.0. When a leader's shorter policy replaced a follower's, that release
+ * moved the existing local indices to a copy, and left later ones to the leader's policy. The copy
+ * still shows how long local data was meant to be kept.
  */
 public final class LocalPolicyRepair {
   private static final Pattern COPY_NAME = Pattern.compile("(.+)-local-\\d+");
 
   private LocalPolicyRepair() {}
 
-  /** Does nothing once the upgrade has ended, so that a user can then name the shorter policy. */
+  /** Call it once, so that a user can then name the shorter policy. */
   public static void restoreRetention(Transaction transaction) {
-    if (FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
-      return;
-    }
     for (Resource copy : transaction.getState().listResources(Resource.Kind.LIFECYCLE_POLICY)) {
       Matcher name = COPY_NAME.matcher(copy.getName());
       if (name.matches() && !copy.getFollowed()) {

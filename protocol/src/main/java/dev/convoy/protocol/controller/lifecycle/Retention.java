@@ -39,7 +39,7 @@ public final class Retention {
   private LifecyclePolicies policies;
   private long unverifiedSince;
   private UnfencedLeaders unfencedLeaders;
-  private boolean isCatalogRepaired;
+
   private boolean followsFrozenIndices;
 
   /**
@@ -95,10 +95,7 @@ public final class Retention {
     if (transaction.isCatalogBlocked()) {
       return;
     }
-    if (!isCatalogRepaired) {
-      LocalPolicyRepair.restoreRetention(transaction);
-      isCatalogRepaired = true;
-    }
+
     long nowMillis = transaction.getRunningMillis();
     var currentPolicies = new LifecyclePolicies(transaction.getState());
     for (long uuid : deadlines.listDueKeys(nowMillis, MAX_DELETIONS_PER_TICK)) {

@@ -1,6 +1,5 @@
 package dev.convoy.protocol.controller.lifecycle;
 
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
@@ -32,7 +31,6 @@ public final class UnreplicatedGenerations {
     ClusterInfo cluster = transaction.getCluster();
     StreamInfo stream = transaction.getState().streams().get(index.getStream());
     return stream != null
-        && FeatureLevel.SAFETY_RULES.isActive(cluster)
         && Leadership.isLeader(cluster)
         && overdueMillis < ShardExpiry.getLeasePeriodMillis(index)
         && RetainedDeletions.listPossibleSuccessors(cluster).stream()

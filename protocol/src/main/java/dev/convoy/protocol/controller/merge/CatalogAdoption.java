@@ -2,7 +2,6 @@ package dev.convoy.protocol.controller.merge;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
@@ -201,11 +200,7 @@ public final class CatalogAdoption {
   private static void updateTailSources(
       Transaction transaction, ClusterState source, OmittedIndices omitted, boolean addsSources) {
     String member = source.cluster().getName();
-    // Without proofs of epochs, only the indices' flags show that a rebuilt leader lost its tail.
-    boolean keepsIncomplete =
-        !FeatureLevel.BRANCHES.isActive(transaction.getCluster())
-            && source.cluster().getCatalog().getJoinedEpoch()
-                == transaction.getCluster().getEpoch();
+
     for (ShardPlacement listed : transaction.getState().listUnfrozenShards()) {
       ShardId shardId = ShardId.fromKey(listed.getKey());
       ShardPlacement shard = transaction.getShard(shardId);
@@ -225,9 +220,7 @@ public final class CatalogAdoption {
         if (source.findIndex(shardId.indexUuid()) == null) {
           DeletionHolders.recordDeletedSource(transaction, shardId, member);
         }
-      } else if (keepsIncomplete && position >= 0) {
-        transaction.putShard(
-            TailSources.scheduleDuplicateRemoval(transaction, shard).removeTailSources(position));
+
       } else {
         TailSources.remove(transaction, shard, member);
       }

@@ -60,7 +60,7 @@ public final class CatalogChanges {
       List<MetadataDelta> steps,
       Set<String> declaredKeys) {
     ClusterInfo cluster = transaction.getCluster();
-    if (!FeatureLevel.BRANCHES.isActive(cluster) || !Leadership.isLeader(cluster)) {
+    if (!Leadership.isLeader(cluster)) {
       return Optional.empty();
     }
     Set<String> keys = new TreeSet<>(declaredKeys);
@@ -120,9 +120,7 @@ public final class CatalogChanges {
   public static void recordLocalResources(Transaction transaction) {
     ClusterState state = transaction.getState();
     for (Resource resource : state.resources().values()) {
-      if (!resource.getFollowed()
-          && RetentionGuard.affectsRetention(resource)
-          && FeatureLevel.BRANCHES.isActive(state.cluster())) {
+      if (!resource.getFollowed() && RetentionGuard.affectsRetention(resource)) {
         CatalogChange change = getChange(state, ChangeKeys.forResource(resource));
         transaction.putChange(
             change.toBuilder()
@@ -139,9 +137,8 @@ public final class CatalogChanges {
    */
   public static void recordExpiry(Transaction transaction, IndexInfo index) {
     CatalogInfo catalog = transaction.getCluster().getCatalog();
-    if (FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
-        && (catalog.getPartial()
-            || !CatalogMarks.covers(catalog.getSeenVersionsMap(), index.getOrigin()))) {
+    if ((catalog.getPartial()
+        || !CatalogMarks.covers(catalog.getSeenVersionsMap(), index.getOrigin()))) {
       recordOwnChange(
           transaction,
           CatalogChange.newBuilder()
@@ -243,7 +240,7 @@ public final class CatalogChanges {
   /** What a follower changes is local, and has no record. */
   public static void recordOwnChange(Transaction transaction, CatalogChange.Builder change) {
     ClusterInfo cluster = transaction.getCluster();
-    if (FeatureLevel.BRANCHES.isActive(cluster) && Leadership.isLeader(cluster)) {
+    if (Leadership.isLeader(cluster)) {
       transaction.putChange(change.setOrigin(transaction.createOrigin()).build());
     }
   }
@@ -271,8 +268,7 @@ public final class CatalogChanges {
   }
 
   private static List<String> listTombstoneKeys(ClusterState after, IndexInfo index) {
-    if (after.streams().containsKey(index.getStream())
-        && FeatureLevel.SAFETY_RULES.isActive(after.cluster())) {
+    if (after.streams().containsKey(index.getStream())) {
       // A follower's local stream can have another generation of this name.
       return List.of(ChangeKeys.forDeletion(index));
     }

@@ -1,7 +1,5 @@
 package dev.convoy.protocol.controller.merge;
 
-import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -75,22 +73,13 @@ public final class CatalogMarks {
     catalog.putSeenVersions(key, Math.max(version, catalog.getSeenVersionsOrDefault(key, 0)));
   }
 
-  /**
-   * Call it at a boot below {@link FeatureLevel#BRANCHES}. Later changes get a mark of their own,
-   * since the earlier one would pass the versions that a restore has made this cluster forget.
-   */
-  public static void beginInitialMark(Transaction transaction) {
-    String key = ShardId.formatUuid(transaction.getRandom().nextLong());
-    transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setInitialMarkKey(key));
-  }
-
   /** Returns the origin that precedes every change of the current branch of {@code cluster}. */
   public static IndexOrigin getBranchStart(ClusterInfo cluster) {
     String initialKey = cluster.getLeadership().getInitialMarkKey();
     return IndexOrigin.newBuilder()
         .setClusterUuid(initialKey.isEmpty() ? cluster.getUuid() : initialKey)
         .setEpoch(cluster.getEpoch())
-        .setIncarnation(FeatureLevel.BRANCHES.isActive(cluster) ? cluster.getIncarnation() : 0)
+        .setIncarnation(cluster.getIncarnation())
         .build();
   }
 
@@ -98,7 +87,7 @@ public final class CatalogMarks {
   public static Optional<IndexOrigin> findLastChange(ClusterInfo cluster) {
     IndexOrigin start = getBranchStart(cluster);
     long version = cluster.getCatalog().getSeenVersionsOrDefault(formatKey(start), 0);
-    return FeatureLevel.BRANCHES.isActive(cluster) && Leadership.isLeader(cluster) && version > 0
+    return Leadership.isLeader(cluster) && version > 0
         ? Optional.of(start.toBuilder().setVersion(version).build())
         : Optional.empty();
   }
@@ -115,8 +104,7 @@ public final class CatalogMarks {
 
   /** Returns whether {@link #ensureLastChange} would make a change. */
   public static boolean lacksLastChange(ClusterInfo cluster) {
-    return FeatureLevel.BRANCHES.isActive(cluster)
-        && Leadership.isLeader(cluster)
+    return Leadership.isLeader(cluster)
         && Leadership.hasGroup(cluster)
         && findLastChange(cluster).isEmpty();
   }

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.merge;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -66,9 +65,7 @@ public final class DeferredJoins {
   /** Returns whether the leader {@code cluster} adopts {@code remote} with a deferred join. */
   static boolean shouldDefer(ClusterInfo cluster, IndexInfo remote) {
     return ClusterState.isVisible(remote)
-        ? FeatureLevel.SAFETY_RULES.isActive(cluster)
-            && Completeness.mayLackCatalogChange(cluster)
-            && !remote.getFromJoiner()
+        ? Completeness.mayLackCatalogChange(cluster) && !remote.getFromJoiner()
         : remote.getIsJoinDeferred();
   }
 

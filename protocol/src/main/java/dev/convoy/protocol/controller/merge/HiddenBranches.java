@@ -2,7 +2,6 @@ package dev.convoy.protocol.controller.merge;
 
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -27,7 +26,7 @@ public final class HiddenBranches {
 
   /** If {@code index} is hidden, adds the leader's epoch from {@code minIncarnation} on. */
   public static void recordEpoch(ClusterInfo leader, IndexInfo.Builder index, long minIncarnation) {
-    if (FeatureLevel.SAFETY_RULES.isActive(leader) && !ClusterState.isVisible(index.build())) {
+    if (!ClusterState.isVisible(index.build())) {
       addBranch(
           index,
           IndexOrigin.newBuilder()

@@ -4,7 +4,6 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RunningTime;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
@@ -280,8 +279,7 @@ final class IndexAdoption {
   /** Returns whether the member has had {@code index} and those merged into it, and has none. */
   private boolean wasDeletedByMember(IndexInfo index) {
     CatalogInfo catalog = source.cluster().getCatalog();
-    return FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
-        && !catalog.getPartial()
+    return !catalog.getPartial()
         && Stream.concat(
                 Stream.of(index), index.getMergedUuidsList().stream().map(transaction::getIndex))
             .allMatch(

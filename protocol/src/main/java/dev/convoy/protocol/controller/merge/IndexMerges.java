@@ -4,7 +4,6 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
@@ -165,8 +164,7 @@ public final class IndexMerges {
 
   /** A join does not count while a member that has listed {@code hidden} still sends its tail. */
   private static void recordJoin(Transaction transaction, IndexInfo hidden) {
-    if (FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
-        && !hidden.getIsJoinDeferred()
+    if (!hidden.getIsJoinDeferred()
         && transaction.listShards(hidden).stream()
             .flatMap(shard -> shard.getTailSourcesList().stream())
             .allMatch(source -> source.getTransportAddress().isEmpty())) {

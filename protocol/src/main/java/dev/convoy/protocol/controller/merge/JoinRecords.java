@@ -3,7 +3,6 @@ package dev.convoy.protocol.controller.merge;
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -27,20 +26,16 @@ public final class JoinRecords {
    * writes of its target. Every merge of it then yields the same order.
    */
   static void assignBranch(Transaction transaction, IndexInfo.Builder hidden) {
-    if (FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
-      Incarnations.beginAbove(transaction, 0);
-      hidden.setJoinBranch(CatalogMarks.getBranchStart(transaction.getCluster()));
-      Incarnations.beginAbove(transaction, 0);
-    }
+    Incarnations.beginAbove(transaction, 0);
+    hidden.setJoinBranch(CatalogMarks.getBranchStart(transaction.getCluster()));
+    Incarnations.beginAbove(transaction, 0);
   }
 
   /** Records how much of a joiner's log {@code shard} has stored. The record outlasts the index. */
   public static void recordStoredLog(
       Transaction transaction, ShardPlacement shard, ShardReport report) {
     int position = TailSources.findSource(shard, report.getTailRecovered());
-    if (position < 0
-        || !report.hasJoinedEnds()
-        || !FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+    if (position < 0 || !report.hasJoinedEnds()) {
       return;
     }
     long hiddenUuid = shard.getTailSources(position).getIndexUuid();

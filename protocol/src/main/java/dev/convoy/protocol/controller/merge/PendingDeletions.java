@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -129,9 +128,7 @@ public final class PendingDeletions {
         requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList().stream()
             .map(uuid -> requireNonNull(state.indexTable().findInAnyRole(uuid)))
             .toList();
-    index.setStreamWasLocal(
-        FeatureLevel.SAFETY_RULES.isActive(state.cluster())
-            && generations.stream().anyMatch(CatalogChanges::wasOutsideCatalog));
+    index.setStreamWasLocal(generations.stream().anyMatch(CatalogChanges::wasOutsideCatalog));
     if (previous.hasPendingDeletion()
         && generations.stream().allMatch(IndexInfo::hasPendingDeletion)) {
       index.setPendingDeletion(previous.getPendingDeletion().toBuilder().clearCheckedShards());

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.merge;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.stream.Stream;
@@ -25,7 +24,7 @@ final class ReplacedTombstones {
   /** Stores {@code tombstone} under the key of its epoch. Ignores the tombstone of a UUID. */
   static void retainTombstone(Transaction transaction, CatalogChange tombstone) {
     ChangeKeys.Parts parts = ChangeKeys.parse(tombstone.getKey());
-    if (parts.isDeletionByUuid() || !FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+    if (parts.isDeletionByUuid()) {
       return;
     }
     String key = formatKey(tombstone);

@@ -2,7 +2,6 @@ package dev.convoy.protocol.controller.merge;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.Capability;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -306,8 +305,7 @@ public final class RetainedDeletions {
       return false;
     }
     if (!Capability.RETAINED_TAILS.isActive(cluster)) {
-      return FeatureLevel.SAFETY_RULES.isActive(cluster)
-          && index.getStream().isEmpty()
+      return index.getStream().isEmpty()
           && index.getMergedUuidsCount() == 0
           && !CatalogChanges.wasOutsideCatalog(index);
     }

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.controller.merge;
 
 import dev.convoy.model.format.Capability;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
@@ -61,7 +60,7 @@ public final class TailSources {
    */
   private static void scheduleDuplicateCheck(Transaction transaction, long indexUuid) {
     IndexInfo index = transaction.getIndex(indexUuid);
-    if (index.getStream().isEmpty() || !FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
+    if (index.getStream().isEmpty()) {
       return;
     }
     transaction.putIndex(index.toBuilder().setMayHaveDuplicates(true).build());
@@ -104,9 +103,7 @@ public final class TailSources {
   private static ShardPlacement.Builder putLocalSource(
       Transaction transaction, ShardPlacement shard, RemoteShard.Builder local) {
     local.setCluster(transaction.getCluster().getName());
-    if (FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
-      local.setRemovalRound(transaction.getPendingVersion());
-    }
+    local.setRemovalRound(transaction.getPendingVersion());
     int position = findSource(shard, local.getCluster());
     return position < 0
         ? shard.toBuilder().addTailSources(local)
@@ -147,10 +144,8 @@ public final class TailSources {
         // Reads can see both copies of a retried create until the recovery ends.
         List<String> clusters =
             Lists.computeUnion(index.getIncompleteClustersList(), List.of(report.getCluster()));
-        if (FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
-          // The import can show a deleted event, so RemovalWatch must see the removal before it.
-          clusters = Lists.computeUnion(clusters, List.of(transaction.getCluster().getName()));
-        }
+        // The import can show a deleted event, so RemovalWatch must see the removal before it.
+        clusters = Lists.computeUnion(clusters, List.of(transaction.getCluster().getName()));
         transaction.putIndex(setIncomplete(index.toBuilder(), clusters).build());
       }
     }

@@ -4,7 +4,6 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -59,7 +58,6 @@ public final class UnfollowedCopies {
    */
   public static void renewLocalBranch(Transaction transaction, List<IndexInfo> deleted) {
     if (!Leadership.isLeader(transaction.getCluster())
-        && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
         && deleted.stream().anyMatch(CatalogChanges::wasOutsideCatalog)) {
       Incarnations.beginAbove(transaction, 0);
     }
@@ -117,9 +115,7 @@ public final class UnfollowedCopies {
    */
   static boolean needsRelease(ClusterState state, ClusterState source, IndexInfo remote) {
     IndexInfo local = state.findIndex(remote.getUuid());
-    if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster())
-        || local == null
-        || ClusterState.isVisible(local)) {
+    if (local == null || ClusterState.isVisible(local)) {
       return false;
     }
     boolean isSeparated = isSeparatedFromTarget(source, remote, local);
@@ -155,10 +151,7 @@ public final class UnfollowedCopies {
   static boolean isMergedInSource(
       ClusterState state, ClusterState source, IndexInfo target, long uuid) {
     IndexInfo visible = IndexMerges.findVisibleIndex(source, uuid);
-    if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster())
-        || visible == null
-        || target.getUnfollowIdsCount() == 0
-        || !keepsOrigins(target)) {
+    if (visible == null || target.getUnfollowIdsCount() == 0 || !keepsOrigins(target)) {
       return false;
     }
     return Stream.of(uuid, target.getUuid())
@@ -182,10 +175,7 @@ public final class UnfollowedCopies {
 
   /** Call it after {@code index} has changed. A join limits deletes by the target's entry. */
   static void updateTarget(Transaction transaction, IndexInfo index) {
-    if (FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
-        && !ClusterState.isVisible(index)
-        && index.getUnfollowIdsCount() > 0
-        && keepsOrigins(index)) {
+    if (!ClusterState.isVisible(index) && index.getUnfollowIdsCount() > 0 && keepsOrigins(index)) {
       IndexInfo.Builder target = transaction.getIndex(index.getMergedInto()).toBuilder();
       transaction.putIndex(inheritCopies(target, index).setWasLocal(true).build());
     }

@@ -3,7 +3,6 @@ package dev.convoy.protocol.controller.placement;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.model.proto.NodeInfo;
@@ -62,7 +61,7 @@ public final class Nodes {
 
   /** Records that the boot record of {@code sessionId} is durable. Ignores a superseded session. */
   public static void confirmSession(Transaction transaction, long sessionId) {
-    if (sessionId == 0 || !FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+    if (sessionId == 0) {
       return;
     }
     for (NodeInfo node : transaction.getState().nodes().values()) {

@@ -2,7 +2,6 @@ package dev.convoy.protocol.controller.placement;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RepairShards;
 import dev.convoy.model.proto.ShardKey;
@@ -18,10 +17,6 @@ public final class ShardRepairs {
   private ShardRepairs() {}
 
   public static void startRepairs(Transaction transaction, RepairShards request) {
-    if (!FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
-      throw ConvoyException.illegalArgument(
-          "[_repair] is available once every node has been upgraded");
-    }
     boolean losesOwnHistory = false;
     for (ShardKey key : request.getKeysList()) {
       IndexInfo index = transaction.getIndex(key.getIndexUuid());

@@ -2,7 +2,6 @@ package dev.convoy.protocol.controller.raft;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ChangeControllers;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.placement.Nodes;
@@ -52,10 +51,6 @@ public final class ControllerMembership {
   }
 
   public static void change(Transaction transaction, ChangeControllers request) {
-    if (!FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
-      throw ConvoyException.illegalArgument(
-          "the controllers cannot change until every node of every cluster is upgraded");
-    }
     String name = request.getNode();
     List<String> recorded = transaction.getCluster().getControllersList();
     Set<String> desired =

@@ -4,7 +4,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.format.Capability;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
@@ -125,16 +124,6 @@ public final class IndexSettings {
   }
 
   /** Refuses the settings that a node of an earlier feature level could not load. */
-  public static void checkFeatureLevel(ClusterInfo cluster, Map<String, String> settings) {
-    checkCapability(cluster, settings);
-    for (String key : List.of(SORT_FIELD, SEAL_DELAY, ERASURE_DELAY)) {
-      if (settings.containsKey(key) && !FeatureLevel.BRANCHES.isActive(cluster)) {
-        throw Settings.createError(
-            "setting [%s] is available once every node is upgraded".formatted(key));
-      }
-    }
-  }
-
   public static void checkCapability(ClusterInfo cluster, Map<String, String> settings) {
     for (String key : settings.keySet()) {
       boolean isNew =

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DetachedIndex;
@@ -115,7 +114,7 @@ public final class Transaction {
     ClusterInfo.Builder builder = getCluster().toBuilder();
     change.accept(builder);
     ClusterInfo cluster = builder.build();
-    if (Leadership.isLeader(cluster) && FeatureLevel.BRANCHES.isActive(cluster)) {
+    if (Leadership.isLeader(cluster)) {
       builder.getCatalogBuilder().setLatestBranch(CatalogMarks.getBranchStart(cluster));
       cluster = builder.build();
     }

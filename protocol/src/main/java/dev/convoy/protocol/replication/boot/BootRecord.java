@@ -5,7 +5,6 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.VersionRange;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardReports;
@@ -13,7 +12,6 @@ import dev.convoy.protocol.replication.ReplicationNode;
 import dev.convoy.protocol.replication.log.ChecksummedBytes;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a data directory remembers of its latest boot. The layout is in docs/formats-node.md.
@@ -64,15 +62,13 @@ public record BootRecord(
   }
 
   /**
-   * Returns the command that declares this record durable, or null below {@code SAFETY_RULES}. Once
-   * it has committed, the controllers recognize a disk from before this boot.
+   * Returns the command that declares this record durable. Once it has committed, the controllers
+   * recognize a disk from before this boot.
    */
-  public @Nullable Command createConfirmation(ClusterInfo cluster) {
-    return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        ? Command.newBuilder()
-            .setReportShards(ShardReports.newBuilder().setConfirmedSessionId(sessionId))
-            .build()
-        : null;
+  public Command createConfirmation() {
+    return Command.newBuilder()
+        .setReportShards(ShardReports.newBuilder().setConfirmedSessionId(sessionId))
+        .build();
   }
 
   /** Fails unless this boot is the node's current one in {@code state}. */

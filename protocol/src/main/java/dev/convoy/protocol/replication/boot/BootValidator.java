@@ -38,7 +38,7 @@ import java.util.stream.Collectors;
  *       {@link LostLog#UNKNOWN} for {@link #listShardsWithUnknownLoss}.
  *   <li>It marks a file copy as the original.
  *   <li>It writes {@link #getBootRecord}, after which a crash counts as unclean.
- *   <li>It commits {@link BootRecord#createConfirmation}, if there is one.
+ *   <li>It commits {@link BootRecord#createConfirmation}.
  *   <li>It calls {@link #restoreCopies}.
  * </ol>
  */

@@ -113,11 +113,10 @@ class RetentionTest {
     convertToFirstRelease(home);
     ControllerFixture cluster = isMirrored ? createFollower(Duration.ofHours(50)) : home;
 
+    restartWithOffset(Duration.ZERO);
     if (isMirrored) {
       cluster.follow(home, "*");
       promoteAndResumeRetention(cluster);
-    } else {
-      restartWithOffset(Duration.ZERO);
     }
 
     assertDeletedAfter(cluster, FIRST, Duration.ofHours(60));
@@ -162,6 +161,7 @@ class RetentionTest {
     home.advance(Duration.ofHours(20));
     home.rollOver("events-0");
     convertToFirstRelease(home);
+    restartWithOffset(Duration.ZERO);
     ControllerFixture east = createFollower(Duration.ofHours(20 + offsetHours));
     east.follow(home, "*");
     east.advance(Duration.ofHours(10));
@@ -185,6 +185,7 @@ class RetentionTest {
     home.rollOver("events-0");
     if (!isLeaderUpgraded) {
       convertToFirstRelease(home);
+      restartWithOffset(Duration.ZERO);
     }
     east.mirror(home);
     promoteAndResumeRetention(east);

@@ -122,7 +122,7 @@ class TailSourcesTest {
     if (hasUnmergedDeletes) {
       token.markUnmergedDeletes();
     }
-    var checkpoint = new MinCheckpoint(CheckpointToken.parse(token.build(true).toString()));
+    var checkpoint = new MinCheckpoint(CheckpointToken.parse(token.build().toString()));
     return RemovalWatch.create(state, checkpoint).isRemovalPending();
   }
 

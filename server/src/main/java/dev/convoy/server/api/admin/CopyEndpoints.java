@@ -4,7 +4,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CopyRequest.Operation;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
@@ -118,10 +117,7 @@ final class CopyEndpoints {
     int maxCount = segmentCount == -1 ? Integer.MAX_VALUE : segmentCount;
     List<IndexInfo> indices = TargetResolver.resolveWithHiddenIndices(metadata.getState(), request);
     List<Operation> operations =
-        FeatureLevel.BRANCHES.isActive(metadata.getState().cluster())
-            ? List.of(
-                Operation.FORCE_COMPACTION, Operation.FINISH_COMPACTION, Operation.FORCE_MERGE)
-            : List.of(Operation.FORCE_MERGE);
+        List.of(Operation.FORCE_COMPACTION, Operation.FINISH_COMPACTION, Operation.FORCE_MERGE);
     // Each copy's first failure, or else its last report.
     Map<List<Object>, CopyReport> results = new LinkedHashMap<>();
     Consumer<CopyReport> addResult =
@@ -143,9 +139,6 @@ final class CopyEndpoints {
 
   private CompletableFuture<RestResponse> getErasure(RestRequest request) {
     ClusterState state = metadata.getState();
-    if (!FeatureLevel.BRANCHES.isActive(state.cluster())) {
-      throw ConvoyException.shardUnavailable("erasure starts once every node is upgraded");
-    }
     CompletableFuture<ObjectNode> report =
         copies
             .run(

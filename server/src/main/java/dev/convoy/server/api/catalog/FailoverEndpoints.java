@@ -2,14 +2,10 @@ package dev.convoy.server.api.catalog;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.ErrorCode;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
-import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
-import dev.convoy.protocol.controller.leadership.Upgrades;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -77,15 +73,7 @@ public final class FailoverEndpoints {
 
   private CompletableFuture<RestResponse> markRestored() {
     ClusterState state = metadata.getState();
-    for (NodeInfo node : state.nodes().values()) {
-      // Such a node would not know that the cluster's disks and objects keep the former UUID.
-      if (node.getAlive() && Upgrades.getSupportedLevel(node) < FeatureLevel.BRANCHES.getNumber()) {
-        throw new ConvoyException(
-            ErrorCode.CATALOG_NOT_READY,
-            "node [%s] last registered with the first release: upgrade or stop it, and retry"
-                .formatted(node.getName()));
-      }
-    }
+
     return CatalogEndpoints.submitCommands(
         metadata,
         List.of(

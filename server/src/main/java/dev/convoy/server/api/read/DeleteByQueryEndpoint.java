@@ -11,7 +11,6 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.MinCheckpoint;
 import dev.convoy.protocol.write.BulkItem;
@@ -28,7 +27,6 @@ import dev.convoy.server.read.coordinator.ReadRoutes;
 import dev.convoy.server.read.coordinator.SearchParameters;
 import dev.convoy.server.read.coordinator.SearchService;
 import dev.convoy.server.read.local.PointInTime;
-import dev.convoy.server.read.local.SearchRead;
 import dev.convoy.server.read.paging.PointInTimeService;
 import dev.convoy.server.read.paging.Scroll;
 import dev.convoy.server.write.WriteOptions;
@@ -160,7 +158,7 @@ record DeleteByQueryEndpoint(
           .thenCompose(
               scroll ->
                   refreshes ? refreshShards(scroll) : CompletableFuture.completedFuture(scroll))
-          .thenApply(_ -> renderResponse(token.build(/* usesMarks= */ true)));
+          .thenApply(_ -> renderResponse(token.build()));
     }
 
     /** The 404 of a lost point in time would tell the client that nothing is left to delete. */
@@ -174,16 +172,13 @@ record DeleteByQueryEndpoint(
     /** Covers every searched shard, since an earlier request may have deleted the matches there. */
     private CompletableFuture<Scroll> refreshShards(Scroll scroll) {
       var positions = new CheckpointToken.Builder(CheckpointToken.NO_EPOCH);
-      positions.addToken(token.build(/* usesMarks= */ true));
+      positions.addToken(token.build());
       scroll
           .pointInTime()
           .nodesByShard()
           .keySet()
           .forEach(shardId -> positions.addShard(shardId, null, 0));
-      return services
-          .refresher
-          .apply(positions.build(/* usesMarks= */ true))
-          .thenApply(_ -> scroll);
+      return services.refresher.apply(positions.build()).thenApply(_ -> scroll);
     }
 
     /**
@@ -192,11 +187,7 @@ record DeleteByQueryEndpoint(
      */
     private CompletableFuture<Scroll> deleteMatches(CompletedRead<PointInTime> opened) {
       ClusterState state = opened.state();
-      if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster())
-          && SearchRead.mayQueryAliases(firstPage, state)) {
-        throw ConvoyException.illegalArgument(
-            "a query on [_index] does not match aliases until every node is upgraded; name the indices in the target instead");
-      }
+
       Scroll scroll = Scroll.start(opened, firstPage);
       scroll.pointInTime().nodesByShard().keySet().stream()
           .findAny()

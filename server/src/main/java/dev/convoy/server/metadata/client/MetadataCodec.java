@@ -15,9 +15,7 @@ import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.EntryInterner;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.VersionRange;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
@@ -46,12 +44,10 @@ public final class MetadataCodec {
 
   private MetadataCodec() {}
 
-  /** Encodes {@code message} in the version that the feature level of {@code cluster} allows. */
-  public static ByteString compress(Message message, ClusterInfo cluster) {
-    boolean usesReferences = FeatureLevel.BRANCHES.isActive(cluster);
-    Message content = usesReferences ? replaceRepeatedMappings(message) : message;
+  public static ByteString compress(Message message) {
+    Message content = replaceRepeatedMappings(message);
     ByteString.Output output = ByteString.newOutput();
-    output.write(usesReferences ? REFERENCES_VERSION : INITIAL_VERSION);
+    output.write(REFERENCES_VERSION);
     try {
       if (content.getSerializedSize() <= MAX_UNSTREAMED_BYTES) {
         try (var context = new ZstdCompressCtx()) {

@@ -34,8 +34,7 @@ final class ChangeEncoder {
       return cached.parts();
     }
     StateHistory.Step step = history.getBoundedChangeSince(baseVersion, minVersion);
-    List<ByteString> parts =
-        MessageParts.split(MetadataCodec.compress(step.delta(), step.result().cluster()));
+    List<ByteString> parts = MessageParts.split(MetadataCodec.compress(step.delta()));
     storeChange(
         step.base().version(), new EncodedChange(step.result().version(), step.resultTag(), parts));
     return parts;

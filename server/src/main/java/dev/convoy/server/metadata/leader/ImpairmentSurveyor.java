@@ -2,7 +2,6 @@ package dev.convoy.server.metadata.leader;
 
 import com.google.protobuf.TextFormat;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ImpairmentSurvey;
 import dev.convoy.model.proto.ImpairmentSurveyRequest;
 import dev.convoy.model.proto.NodeInfo;
@@ -49,9 +48,7 @@ final class ImpairmentSurveyor {
 
   void tick(Controller controller) {
     ClusterState state = controller.getState();
-    if (isRoundRunning
-        || System.nanoTime() - roundStartNanos < ROUND_INTERVAL_NANOS
-        || !FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
+    if (isRoundRunning || System.nanoTime() - roundStartNanos < ROUND_INTERVAL_NANOS) {
       return;
     }
     isRoundRunning = true;

@@ -5,7 +5,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MessagePart;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataFetchRequest;
@@ -116,14 +115,8 @@ public final class StatePublisher implements Closeable {
                   session
                       .getCatalogFetcher()
                       .limitFreshness(change.result().cluster(), poll, freshAtNanos));
-          // A new cluster can follow, and report to, a leader that has yet to be upgraded.
-          int featureLevel =
-              Math.min(
-                  change.result().cluster().getFeatureLevel(), request.getSupportedFeatureLevel());
-          return partCache.publishParts(
-              MessageParts.split(
-                  MetadataCodec.compress(
-                      response, ClusterInfo.newBuilder().setFeatureLevel(featureLevel).build())));
+
+          return partCache.publishParts(MessageParts.split(MetadataCodec.compress(response)));
         },
         selectThread(baseVersion, catalogThread));
   }

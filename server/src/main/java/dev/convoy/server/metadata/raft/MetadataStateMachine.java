@@ -85,7 +85,7 @@ final class MetadataStateMachine extends BaseStateMachine {
 
   /** Returns the Raft entries that together hold {@code entry}. */
   List<ByteString> encodeEntry(MetadataEntry entry) {
-    return MessageParts.split(MetadataCodec.compress(entry, history.getState().cluster()));
+    return MessageParts.split(MetadataCodec.compress(entry));
   }
 
   void setLeaderReadyListener(Runnable listener) {
@@ -191,7 +191,7 @@ final class MetadataStateMachine extends BaseStateMachine {
       snapshot.addAllReceipts(receipts.values());
     }
     snapshot.addAllPendingParts(parts.getPendingParts());
-    ByteString bytes = MetadataCodec.compress(snapshot.build(), whole.result().cluster());
+    ByteString bytes = MetadataCodec.compress(snapshot.build());
     File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
     var output = new AtomicFileOutputStream(file);
     try {

@@ -43,9 +43,6 @@ final class RaftDirectory implements Closeable {
   /** The first release refuses a {@code raft/} with this directory, before it changes anything. */
   private static final String UPGRADE_MARKER_NAME = "upgraded";
 
-  private static final VersionRange INITIAL_MEMBERS_VERSIONS =
-      new VersionRange("Raft member list", 1, 1);
-
   /** Version 2 has the same content, and keeps a release of level 2 from starting Raft. */
   private static final VersionRange MEMBERS_VERSIONS = new VersionRange("Raft member list", 1, 2);
 
@@ -175,16 +172,14 @@ final class RaftDirectory implements Closeable {
     }
   }
 
-  boolean isActive(FeatureLevel level) {
-    return record.getFeatureLevel() >= level.getNumber();
-  }
-
   /** Stores the UUID and the feature level of the committed {@code cluster}, if they are new. */
   synchronized void writeCluster(ClusterInfo cluster) throws IOException {
     RaftMembersRecord.Builder next =
         record.toBuilder()
             .setFeatureLevel(
-                Math.max(record.getFeatureLevel(), FeatureLevel.getActiveNumber(cluster)));
+                Math.max(
+                    record.getFeatureLevel(),
+                    Math.max(cluster.getFeatureLevel(), FeatureLevel.MIN_SUPPORTED.getNumber())));
     next.getIdentityBuilder().setClusterUuid(Boots.getOriginalUuid(cluster));
     if (!next.build().equals(record)) {
       writeRecord(next);
@@ -291,14 +286,8 @@ final class RaftDirectory implements Closeable {
     if (!observedInitialDiskIds.isEmpty()) {
       next.clearInitialDiskIds().addAllInitialDiskIds(observedInitialDiskIds);
     }
-    if (next.getFeatureLevel() >= FeatureLevel.BRANCHES.getNumber()) {
-      DurableFiles.createDirectories(root.resolve(UPGRADE_MARKER_NAME));
-    }
-    getMembersFile(
-            next.getFeatureLevel() >= FeatureLevel.SAFETY_RULES.getNumber()
-                ? MEMBERS_VERSIONS
-                : INITIAL_MEMBERS_VERSIONS)
-        .write(next.build().toByteArray());
+    DurableFiles.createDirectories(root.resolve(UPGRADE_MARKER_NAME));
+    getMembersFile(MEMBERS_VERSIONS).write(next.build().toByteArray());
     record = next.build();
   }
 

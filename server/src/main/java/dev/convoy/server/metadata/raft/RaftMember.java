@@ -198,10 +198,6 @@ public final class RaftMember implements Closeable {
     return rpc.handleRequest(payload);
   }
 
-  void triggerEarlyHeartbeats() {
-    rpc.triggerEarlyHeartbeats();
-  }
-
   UUID getGroupUuid() {
     return groupId.getUuid();
   }

@@ -1,6 +1,5 @@
 package dev.convoy.server.metadata.raft;
 
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.RaftIdentity;
 import dev.convoy.model.proto.RaftRevival;
 import dev.convoy.protocol.controller.raft.RaftIdentities;
@@ -110,8 +109,7 @@ final class RaftPeerGuard {
    * baseEntry} of the votes applies.
    */
   synchronized void recordTrustedVote(long term, LogEntryId baseEntry) throws IOException {
-    if (directory.isActive(FeatureLevel.SAFETY_RULES)
-        && term > Math.max(lastLedTerm, lastFollowedTerm)
+    if (term > Math.max(lastLedTerm, lastFollowedTerm)
         && (proposedRevival == null
             || proposedRevival.getTerm() < term
             || (proposedRevival.getTerm() == term

@@ -45,9 +45,6 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
-import org.apache.ratis.server.leader.FollowerInfo;
-import org.apache.ratis.server.leader.LeaderState;
-import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageOrBuilder;
 import org.apache.ratis.util.LifeCycle;
@@ -65,13 +62,12 @@ public final class RaftRpc implements RaftServerRpc, ServerFactory {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_CONFIRMATION_AGE = Duration.ofMillis(1500);
-  private static final long EARLY_HEARTBEAT_INTERVAL_MILLIS = 200;
 
   private final Transport transport;
   private final ControllerDirectory controllers;
   private final VoteGuard voteGuard;
   private final RaftPeerGuard peerGuard;
-  private final Map<RaftPeerId, LogAppender> appendersByFollower = new ConcurrentHashMap<>();
+
   private final Map<String, Confirmation> confirmationsByFollower = new ConcurrentHashMap<>();
 
   /** Ratis's handlers block. Each peer has one request of a kind in flight. */
@@ -100,28 +96,6 @@ public final class RaftRpc implements RaftServerRpc, ServerFactory {
   public RaftServerRpc newRaftServerRpc(RaftServer raftServer) {
     server = raftServer;
     return this;
-  }
-
-  @Override
-  public LogAppender newLogAppender(
-      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    LogAppender appender = ServerFactory.super.newLogAppender(division, leader, follower);
-    appendersByFollower.put(follower.getId(), appender);
-    return appender;
-  }
-
-  /**
-   * Ratis sends heartbeats at half the local election timeout. That exceeds the 600 ms after which
-   * a follower of an earlier release can start an election.
-   */
-  void triggerEarlyHeartbeats() {
-    for (LogAppender appender : appendersByFollower.values()) {
-      if (appender.isRunning()
-          && appender.getFollower().getLastRpcSendTime().elapsedTimeMs()
-              >= EARLY_HEARTBEAT_INTERVAL_MILLIS) {
-        appender.triggerHeartbeat();
-      }
-    }
   }
 
   @Override

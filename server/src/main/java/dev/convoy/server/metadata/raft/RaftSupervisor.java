@@ -1,6 +1,5 @@
 package dev.convoy.server.metadata.raft;
 
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
@@ -215,10 +214,7 @@ public final class RaftSupervisor implements Closeable {
     } catch (IOException failure) {
       recordStartFailure(String.valueOf(failure.getMessage()));
     }
-    RaftMember running = findMember();
-    if (running != null && !directory.isActive(FeatureLevel.SAFETY_RULES)) {
-      running.triggerEarlyHeartbeats();
-    }
+
     // Before the files are read, an answer could not be compared with their identity.
     if (member == null
         ? boot.isDirectoryEmpty || boot.isAwaitingPeers

@@ -8,7 +8,6 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.MemoryAccount;
 import dev.convoy.model.format.Capability;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.read.local.LocalReader;
@@ -131,35 +130,24 @@ public record RemoteReader(
     long timeoutNanos = Math.max(1, budget.getRemainingNanos());
     var output = new ByteWriter(INITIAL_BUFFER_BYTES);
     ClusterInfo cluster = localReader.metadata().getState().cluster();
-    boolean usesNewVersion = FeatureLevel.BRANCHES.isActive(cluster);
     boolean usesPositions = Capability.SHARD_POSITIONS.isActive(cluster);
-    long readId = usesNewVersion ? cancellation.allocateReadId() : RemoteCancellation.NO_ID;
-    output.writeByte(
-        usesPositions ? POSITIONS_VERSION : usesNewVersion ? CANCELLABLE_VERSION : VERSION);
-    if (usesNewVersion) {
-      output.writeVarLong(readId);
-    }
+    long readId = cancellation.allocateReadId();
+    output.writeByte(usesPositions ? POSITIONS_VERSION : CANCELLABLE_VERSION);
+    output.writeVarLong(readId);
     request.read().writeTo(output);
     output.writeVarLong(timeoutNanos);
-    WireLists.writeList(
-        output,
-        usesNewVersion ? request.targets() : request.listAllTargets(),
-        ShardTarget::writeTo);
+    WireLists.writeList(output, request.targets(), ShardTarget::writeTo);
     request.requirements().writeTo(output);
     output.writeBoolean(request.mayBeDeclined());
-    if (usesNewVersion) {
-      ShardSetCodec.writeSets(output, request.sets(), includesShards, usesPositions);
-    }
+    ShardSetCodec.writeSets(output, request.sets(), includesShards, usesPositions);
     CompletableFuture<byte[]> response =
         transport.request(
             node.getTransportAddress(),
             request.read().getAction(),
             output.toByteArray(),
             Duration.ofNanos(timeoutNanos));
-    if (usesNewVersion) {
-      cancellation.watchRead(node, readId, budget, response);
-      progress.trackRead(readId, tracker, response);
-    }
+    cancellation.watchRead(node, readId, budget, response);
+    progress.trackRead(readId, tracker, response);
     return response;
   }
 

@@ -6,8 +6,6 @@ import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -15,7 +13,6 @@ import dev.convoy.server.read.local.MappingRead;
 import dev.convoy.server.read.local.SearchRead;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -39,27 +36,17 @@ public record SearchService(ReadCoordinator coordinator, SearchPlanner planner) 
 
   /**
    * Returns {@code search} with its fields resolved over the mappings of the pinned snapshots, so
-   * that every page has the same sort values. Below {@link FeatureLevel#SAFETY_RULES} some nodes
-   * cannot report those, and the catalog's are used.
+   * that every page has the same sort values.
    */
   public CompletableFuture<SearchRequest> resolveSearch(PinnedTarget target, SearchRequest search) {
     ClusterState state = coordinator.metadata().getState();
-    if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
-      target.pointInTime().checkAccess(state, target.request());
-      Set<ShardId> shardIds = target.pointInTime().nodesByShard().keySet();
-      return CompletableFuture.completedFuture(
-          search.targetFields() != null
-              ? search
-              : SearchRead.create(search, state, FieldResolver.listIndices(state, shardIds))
-                  .request());
-    }
     ReadOptions options = target.parseOptions();
     return coordinator.read(
         options,
         current -> new ReadCoordinator.Plan<>(new MappingRead(), target.listShards(current)),
         read -> {
           read.checkFailures(options);
-          return FieldResolver.resolveFields(
+          return FieldResolver.resolveMappings(
               SearchRead.addAliases(search, read.state()),
               MappingRead.listNewestFirst(read.results()));
         });

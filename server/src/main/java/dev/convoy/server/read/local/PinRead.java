@@ -4,7 +4,6 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.transport.Action;
@@ -20,9 +19,9 @@ import java.util.Set;
  */
 public record PinRead(LocalReader node, Pin pin, Freshness catalog, long createdNanos)
     implements ShardRead<PointInTime> {
-  /** A node below feature level 3 reads no {@code incomplete} flag. */
+
   public static PinRead create(LocalReader node, Pin pin, ClusterInfo cluster, Freshness catalog) {
-    boolean isIncomplete = catalog.incomplete() && FeatureLevel.SAFETY_RULES.isActive(cluster);
+    boolean isIncomplete = catalog.incomplete();
     return new PinRead(
         node, pin, new Freshness(catalog.stalenessNanos(), false, isIncomplete), System.nanoTime());
   }

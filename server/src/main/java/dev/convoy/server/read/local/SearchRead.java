@@ -9,7 +9,6 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.protocol.controller.catalog.Aliases;
@@ -26,13 +25,12 @@ public record SearchRead(SearchRequest request) implements ShardRead<PartialResu
   /** {@code indices} must include the newest index of each mapping of the target, oldest first. */
   public static SearchRead create(
       SearchRequest search, ClusterState state, List<IndexInfo> indices) {
-    return new SearchRead(
-        FieldResolver.resolveFields(addAliases(search, state), state.cluster(), indices));
+    return new SearchRead(FieldResolver.resolveFields(addAliases(search, state), indices));
   }
 
-  /** Returns {@code search} with the aliases that it may query, if every node can read them. */
+  /** Returns {@code search} with the aliases that it may query. */
   public static SearchRequest addAliases(SearchRequest search, ClusterState state) {
-    if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster()) || !mayQueryAliases(search, state)) {
+    if (!mayQueryAliases(search, state)) {
       return search;
     }
     Map<String, List<String>> aliasesByTarget = new HashMap<>();

@@ -59,11 +59,9 @@ public record PointInTimeService(ReadCoordinator coordinator, RemoteReader remot
         Action.RELEASE_SNAPSHOTS,
         input -> {
           UUID id = Pin.readFrom(input).id();
-          // The first release sends no indices.
+
           Predicate<Long> isReleased =
-              input.remaining() == 0
-                  ? _ -> true
-                  : Set.copyOf(WireLists.readList(input, ByteReader::readLong))::contains;
+              Set.copyOf(WireLists.readList(input, ByteReader::readLong))::contains;
           boolean released =
               localReader.pins().release(id, shardId -> isReleased.test(shardId.indexUuid()));
           return CompletableFuture.completedFuture(new byte[] {(byte) (released ? 1 : 0)});

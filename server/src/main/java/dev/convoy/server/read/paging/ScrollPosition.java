@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Some clients send the first id for every page, which OpenSearch allows. A repeated first id
  * therefore advances. If that client then sends a later id, it has missed a page.
  *
- * @param pageCount the number of pages read, or {@link #UNNUMBERED}
+ * @param pageCount the number of pages read
  * @param previousCursor the hit that the last page follows
  * @param repeatsFirstId whether the first id has been sent for a page after the second
  */
@@ -23,41 +23,28 @@ record ScrollPosition(
   /** The page number of the first id, and of every id of an unnumbered scroll. */
   static final long FIRST_PAGE = 1;
 
-  /** A scroll that started while some node did not read page numbers. */
-  static final long UNNUMBERED = 0;
-
   static ScrollPosition readFrom(ByteReader input) {
     Scroll scroll = Scroll.readFrom(input);
-    return input.remaining() == 0
-        ? new ScrollPosition(scroll, UNNUMBERED, null, false)
-        : new ScrollPosition(
-            scroll,
-            input.readVarLong(),
-            input.readBoolean() ? Hit.readFrom(input) : null,
-            input.readBoolean());
+    return new ScrollPosition(
+        scroll,
+        input.readVarLong(),
+        input.readBoolean() ? Hit.readFrom(input) : null,
+        input.readBoolean());
   }
 
   void writeTo(ByteWriter output) {
     scroll.writeTo(output);
-    if (isNumbered()) {
-      output.writeVarLong(pageCount);
-      output.writeBoolean(previousCursor != null);
-      if (previousCursor != null) {
-        previousCursor.writeTo(output);
-      }
-      output.writeBoolean(repeatsFirstId);
+    output.writeVarLong(pageCount);
+    output.writeBoolean(previousCursor != null);
+    if (previousCursor != null) {
+      previousCursor.writeTo(output);
     }
-  }
-
-  boolean isNumbered() {
-    return pageCount != UNNUMBERED;
+    output.writeBoolean(repeatsFirstId);
   }
 
   /** Returns the position from which to answer the id of page {@code pageNumber}, or throws. */
   ScrollPosition rewindTo(long pageNumber) {
-    if (!isNumbered()) {
-      return this;
-    }
+
     if (repeatsFirstId && pageNumber != FIRST_PAGE) {
       throw createLostPageError();
     }
@@ -76,11 +63,7 @@ record ScrollPosition(
 
   /** Returns the position after one more page, which ends at {@code next}. */
   ScrollPosition advance(Scroll next) {
-    return new ScrollPosition(
-        next,
-        isNumbered() ? pageCount + 1 : UNNUMBERED,
-        scroll.nextPage().cursor(),
-        repeatsFirstId);
+    return new ScrollPosition(next, pageCount + 1, scroll.nextPage().cursor(), repeatsFirstId);
   }
 
   static ConvoyException createLostPageError() {

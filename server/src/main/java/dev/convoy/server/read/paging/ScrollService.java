@@ -10,7 +10,6 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.MemoryAccount;
 import dev.convoy.model.Quantities;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
@@ -135,10 +134,7 @@ public final class ScrollService {
                       pointInTime.id(),
                       ScrollPosition.FIRST_PAGE,
                       remoteReader.localReader().nodeName());
-              long pageCount =
-                  FeatureLevel.SAFETY_RULES.isActive(opened.state().cluster())
-                      ? ScrollPosition.FIRST_PAGE
-                      : ScrollPosition.UNNUMBERED;
+
               return CompletableFuture.completedFuture(opened)
                   .thenCompose(
                       _ ->
@@ -147,7 +143,8 @@ public final class ScrollService {
                               id,
                               Scroll.start(opened, firstPage),
                               true,
-                              next -> new ScrollPosition(next, pageCount, null, false)))
+                              next ->
+                                  new ScrollPosition(next, ScrollPosition.FIRST_PAGE, null, false)))
                   .thenCompose(
                       page ->
                           sendOperation(Operation.CREATE, id, keepAlive, page.next)
@@ -173,9 +170,8 @@ public final class ScrollService {
                   .pointInTime()
                   .checkAccess(searches.coordinator().metadata().getState(), request);
               ScrollPosition position = stored.rewindTo(id.pageNumber);
-              // A node of an earlier release drops the resolved fields of an unnumbered scroll.
-              return readPage(
-                      target, id, position.scroll(), !position.isNumbered(), position::advance)
+
+              return readPage(target, id, position.scroll(), false, position::advance)
                   .thenApply(
                       page ->
                           position.repeatsFirstId() && !stored.repeatsFirstId()
@@ -232,8 +228,7 @@ public final class ScrollService {
     if (request.context().isCancelled()) {
       throw new ConvoyException(ErrorCode.SEARCH_CANCELLED, "the client has disconnected");
     }
-    Operation operation = page.next.isNumbered() ? Operation.ADVANCE : Operation.UPDATE;
-    return sendOperation(operation, id, keepAlive, page.next)
+    return sendOperation(Operation.ADVANCE, id, keepAlive, page.next)
         .thenApply(_ -> page.response)
         .exceptionallyCompose(
             failure ->

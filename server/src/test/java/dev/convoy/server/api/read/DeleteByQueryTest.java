@@ -116,14 +116,12 @@ final class DeleteByQueryTest extends ReadClusterTestCase {
   }
 
   @Test
-  void excludedAliasIsSparedAtEveryFeatureLevel() {
+  void excludedAliasIsSpared() {
     var alias = Resource.newBuilder().setKind(Resource.Kind.ALIAS).setName("current");
     cluster.metadata.applyDelta(
         MetadataDelta.newBuilder().addResources(alias.setJson("[\"events\"]")));
     String query = "'query':{'bool':{'must_not':{'term':{'_index':'current'}}}}";
 
-    assertThat(delete("", query).status()).isEqualTo(400);
-    cluster.activateLatestLevel();
     assertThat(delete("", query).status()).isEqualTo(200);
     assertThat(deletes).isEmpty();
   }

@@ -397,7 +397,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
     token.addIndexOrigin(
         origin.toBuilder().setEpoch(branch.epoch()).setIncarnation(branch.incarnation()).build());
 
-    assertThat(searchStream("min_checkpoint=" + token.build(true)).status()).isEqualTo(status);
+    assertThat(searchStream("min_checkpoint=" + token.build()).status()).isEqualTo(status);
   }
 
   @Test
@@ -433,7 +433,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
     token.addShard(new ShardId(9, 0), new Branch(0, 1L << 40), 1);
 
     Response response =
-        cluster.sendRequest("a", "GET /orders/_search?min_checkpoint=" + token.build(true), "");
+        cluster.sendRequest("a", "GET /orders/_search?min_checkpoint=" + token.build(), "");
 
     assertThat(response.formatError()).isEqualTo(STALE_ERROR);
     assertThat(response.body().toString()).contains("orders-recovered");
@@ -451,7 +451,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
     token.addShard(new ShardId(1, 0), new Branch(1, 0), 1);
     cluster.listCopies(1).forEach(copy -> copy.state = State.RECOVERING);
     CompletableFuture<Response> response =
-        startSearch("timeout=5s&min_checkpoint=" + token.build(true));
+        startSearch("timeout=5s&min_checkpoint=" + token.build());
     waitUntilEveryCopyWasAsked(1);
 
     // These copies are fresh as of the request, and lack the replay that follows it.
@@ -463,7 +463,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
 
     assertThat(response.join().formatError()).isEqualTo(STALE_ERROR);
     cluster.listCopies(2).forEach(copy -> copy.freshAtNanos = null);
-    assertThat(searchStream("min_checkpoint=" + token.build(true)).status()).isEqualTo(200);
+    assertThat(searchStream("min_checkpoint=" + token.build()).status()).isEqualTo(200);
   }
 
   @Test

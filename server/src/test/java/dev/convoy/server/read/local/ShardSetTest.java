@@ -88,14 +88,6 @@ class ShardSetTest {
   }
 
   @Test
-  void initialFeatureLevelListsEveryShard() {
-    cluster.setFeatureLevel(FeatureLevel.INITIAL);
-    cluster.getCopy("b", 2).accessCount.set(0);
-    assertThat(searchRange(ONLY_B).listHitIds()).containsExactly("d5", "d6");
-    assertThat(cluster.getCopy("b", 2).accessCount).hasPositiveValue();
-  }
-
-  @Test
   void excludedCopyCountsTowardTheStaleness() {
     ReadCluster.Copy copy = cluster.getCopy("b", 2);
     copy.stalenessNanos = HOUR_NANOS;

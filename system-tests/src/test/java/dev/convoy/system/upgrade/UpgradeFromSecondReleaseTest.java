@@ -1,0 +1,8 @@
+package dev.convoy.system.upgrade;
+
+class UpgradeFromSecondReleaseTest extends UpgradeWithStop {
+  @Override
+  Release getRelease() {
+    return Release.SECOND;
+  }
+}
