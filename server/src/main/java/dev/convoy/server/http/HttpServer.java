@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,13 @@ public final class HttpServer implements Closeable {
   private final EventLoopGroup acceptor = Sockets.createNioEventLoops("http-accept", 1);
 
   private final EventLoopGroup eventLoops;
+
+  /**
+   * A handshake computes for milliseconds, and clients open connections in bursts when responses
+   * are slow. The limit on connections bounds its queue.
+   */
+  private final ExecutorService handshakeWorkers;
+
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final Channel listener;
 
@@ -55,6 +63,7 @@ public final class HttpServer implements Closeable {
     // Fewer threads sleep less often and keep their caches warm.
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_IO_THREADS);
     eventLoops = Sockets.createNioEventLoops("http", threadCount);
+    handshakeWorkers = options.executors().createFixedPool("tls-handshake", threadCount);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptor, eventLoops)
@@ -139,7 +148,7 @@ public final class HttpServer implements Closeable {
       connections.add(channel);
       SslContext sslContext = options.sslContext();
       if (sslContext != null) {
-        channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+        channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), handshakeWorkers));
       }
       var decoder = new RequestDecoder();
       channel

@@ -9,11 +9,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.pool.AbstractChannelPoolHandler;
-import io.netty.channel.pool.ChannelPool;
-import io.netty.channel.pool.FixedChannelPool;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -42,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure reaches the request's own future.
 public final class LoadClient implements AutoCloseable {
-  private static final int MAX_CONNECTIONS_PER_SERVER = 512;
+  private static final int MAX_HANDSHAKES_PER_SERVER = 2;
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
   private static final int MAX_ERROR_BYTES = 400;
   private static final Map<String, String> JSON_HEADERS =
@@ -58,7 +56,7 @@ public final class LoadClient implements AutoCloseable {
     }
   }
 
-  private final Map<URI, ChannelPool> pools = new ConcurrentHashMap<>();
+  private final Map<URI, ConnectionPool> pools = new ConcurrentHashMap<>();
   private final Map<String, String> commonHeaders;
   private final SslContext sslContext;
   private final EventLoopGroup eventLoops;
@@ -75,8 +73,8 @@ public final class LoadClient implements AutoCloseable {
   /** Sends {@code request} to {@code server} and returns the response body. */
   public CompletableFuture<byte[]> send(URI server, Request request) {
     var response = new CompletableFuture<byte[]>();
-    ChannelPool pool = pools.computeIfAbsent(server, this::createPool);
-    Future<Channel> acquisition = pool.acquire();
+    ConnectionPool pool = pools.computeIfAbsent(server, this::createPool);
+    Future<Channel> acquisition = pool.acquireChannel();
     acquisition.addListener(
         _ -> {
           if (!acquisition.isSuccess()) {
@@ -104,7 +102,7 @@ public final class LoadClient implements AutoCloseable {
                 if (failure instanceof TimeoutException) {
                   channel.close();
                 }
-                pool.release(channel);
+                pool.releaseChannel(channel);
               });
           channel.pipeline().get(ResponseHandler.class).response = response;
           channel
@@ -135,19 +133,13 @@ public final class LoadClient implements AutoCloseable {
     return message;
   }
 
-  private ChannelPool createPool(URI server) {
+  private ConnectionPool createPool(URI server) {
     boolean usesTls = "https".equals(server.getScheme());
     int port = server.getPort() >= 0 ? server.getPort() : usesTls ? 443 : 80;
-    // A pool and its channels share one event loop, so a request changes threads only once.
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(eventLoops.next())
-            .channel(Sockets.getChannelClass())
-            .remoteAddress(server.getHost(), port);
     var initializer =
-        new AbstractChannelPoolHandler() {
+        new ChannelInitializer<Channel>() {
           @Override
-          public void channelCreated(Channel channel) {
+          protected void initChannel(Channel channel) {
             if (usesTls) {
               channel
                   .pipeline()
@@ -161,7 +153,14 @@ public final class LoadClient implements AutoCloseable {
                     new ResponseHandler());
           }
         };
-    return new FixedChannelPool(bootstrap, initializer, MAX_CONNECTIONS_PER_SERVER);
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .channel(Sockets.getChannelClass())
+            .remoteAddress(server.getHost(), port)
+            .handler(initializer);
+    // A pool and its channels share one event loop, so a request changes threads only once.
+    return new ConnectionPool(
+        bootstrap, eventLoops.next(), usesTls ? MAX_HANDSHAKES_PER_SERVER : Integer.MAX_VALUE);
   }
 
   private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
