@@ -34,6 +34,10 @@ public final class RowBlock {
   /** Exceeds the largest source, and so the value count of a column. */
   private static final int MAX_DECODED_SIZE = 40 << 20;
 
+  private static final int SHAPE_SLOT_COUNT = 32;
+  private static final int MAX_BULK_COUNT = 4096;
+  private static final int TYPICAL_SOURCE_BYTES = 512;
+
   private final RowDictionary dictionary;
   private final int rowCount;
   private final List<Edge[]> localShapes = new ArrayList<>();
@@ -192,7 +196,7 @@ public final class RowBlock {
 
   private Row decodeRow(int row) {
     long seqNo = getSeqNo(row);
-    var source = new ByteWriter(ValueTemplates.MAX_VALUE_BYTES);
+    var source = new ByteWriter(TYPICAL_SOURCE_BYTES);
     var ranges = new SplitSource.Builder();
     String id = null;
     for (Edge edge : enterRow(row)) {
@@ -275,18 +279,42 @@ public final class RowBlock {
       Arrays.fill(valueIndexes, 0);
       nextRow = 0;
     }
-    for (; nextRow < row; nextRow++) {
-      Edge[] shape = getShape(nextRow);
-      for (int index = 0; index < shape.length - 1; index++) {
-        valueIndexes[shape[index].column()]++;
-      }
-    }
+    int firstSkippedRow = nextRow;
     nextRow = Integer.MAX_VALUE;
-    return getShape(row);
+    if (firstSkippedRow < row) {
+      skipRows(firstSkippedRow, row);
+    }
+    return resolveShape((int) shapeIndexes.getValue(row));
   }
 
-  private Edge[] getShape(int row) {
-    return resolveShape((int) shapeIndexes.getValue(row));
+  /** Counts the rows of each shape first, because a block has few shapes of many edges. */
+  private void skipRows(int from, int to) {
+    long[] shapes = new long[to];
+    shapeIndexes.copyTo(shapes, to);
+    int[] shapesBySlot = new int[SHAPE_SLOT_COUNT];
+    int[] countsBySlot = new int[SHAPE_SLOT_COUNT];
+    for (int row = from; row < to; row++) {
+      int shape = (int) shapes[row];
+      int slot = shape & (SHAPE_SLOT_COUNT - 1);
+      if (shapesBySlot[slot] != shape) {
+        skipValues(shapesBySlot[slot], countsBySlot[slot]);
+        shapesBySlot[slot] = shape;
+        countsBySlot[slot] = 0;
+      }
+      countsBySlot[slot]++;
+    }
+    for (int slot = 0; slot < SHAPE_SLOT_COUNT; slot++) {
+      skipValues(shapesBySlot[slot], countsBySlot[slot]);
+    }
+  }
+
+  private void skipValues(int shapeIndex, int skippedRowCount) {
+    if (skippedRowCount > 0) {
+      Edge[] shape = resolveShape(shapeIndex);
+      for (int index = 0; index < shape.length - 1; index++) {
+        valueIndexes[shape[index].column()] += skippedRowCount;
+      }
+    }
   }
 
   private Edge[] resolveShape(int index) {
@@ -309,7 +337,7 @@ public final class RowBlock {
       value.offset = offsets[index];
       value.length = offsets[index + 1] - offsets[index];
       if (values.column.variableCount() == RowDictionary.WORDS) {
-        var text = new ByteWriter(value.length);
+        var text = new ByteWriter(Math.min(4 * value.length, MAX_DECODED_SIZE));
         dictionary
             .getWords()
             .decodeText(new ByteReader(value.bytes, value.offset, value.length), text);
@@ -335,8 +363,12 @@ public final class RowBlock {
     for (Values values : usedColumns) {
       if (values.isLiteral()) {
         int[] offsets = new int[values.count + 1];
+        IntegerColumn lengths =
+            values.count > MAX_BULK_COUNT
+                ? values.selectors
+                : decodeColumn(values.selectors, values.count);
         for (int index = 0; index < values.count; index++) {
-          offsets[index] = input.skip((int) values.selectors.getValue(index));
+          offsets[index] = input.skip((int) lengths.getValue(index));
         }
         offsets[values.count] = input.position();
         values.literalOffsets = offsets;
@@ -352,8 +384,6 @@ public final class RowBlock {
 
   /** Converts the values of one field, and skips those of the others without decoding them. */
   private final class FieldReader {
-    private static final int SHAPE_SLOT_COUNT = 16;
-
     private final int[] shapesBySlot = new int[SHAPE_SLOT_COUNT];
     private final int[] @Nullable [] columnsBySlot = new int[SHAPE_SLOT_COUNT][];
     private final Mapping mapping;

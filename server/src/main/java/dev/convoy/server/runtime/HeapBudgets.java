@@ -134,7 +134,7 @@ public final class HeapBudgets {
     segmentWriterBytes = Math.min(1200 << 20, 10 * percent);
     termBufferBytes = Math.min(128 << 20, percent / 2);
     loadedSegmentBytes = 3 * percent - termBufferBytes;
-    verifiedCacheBytes = percent;
+    verifiedCacheBytes = percent / 2;
     // From 1 GiB on, the cache grows at the expense of the fixed part of the requests' share.
     long movedCacheBytes = Math.clamp((heapBytes - (1 << 30)) / 32, 0, BASE_HEAP_BYTES / 3);
     searchCacheBytes = percent + movedCacheBytes;
@@ -159,9 +159,9 @@ public final class HeapBudgets {
     searchContexts = reads.createChild("search_contexts", Math.min(256 << 20, 6 * percent));
     searches = reads.createChild("searches", requestBytes * 11 / 14);
     responses = reads.createChild("responses", 12 * percent);
-    // The other shares peak at 86.4% of a heap of about 3 GiB.
+    // The other shares peak at 85.9% of a heap of about 3 GiB.
     blockCacheBytes =
-        Math.clamp((MAX_TOTAL_PERCENT - 1) * percent - sumFixedShares(), percent / 2, 2 * percent);
+        Math.clamp((MAX_TOTAL_PERCENT - 1) * percent - sumFixedShares(), percent, 5 * percent / 2);
     if (getTotalBytes() > MAX_TOTAL_PERCENT * percent) {
       throw new IllegalStateException(
           "the budgets take %d of %d heap bytes".formatted(getTotalBytes(), heapBytes));

@@ -88,15 +88,18 @@ public final class PooledValues implements LongArray {
   @Override
   public int findLowerBound(int from, int to, long target) {
     int start = from;
-    while (start < to && pool.contains(start)) {
-      int end = Math.min(to, pool.getPageEnd(start));
-      if (get(end - 1) >= target) {
-        return LongArray.super.findLowerBound(start, end, target);
+    while (start < to) {
+      int found = pool.findLowerBound(start, to, target);
+      if (found == PooledArray.ABSENT_INDEX) {
+        break;
       }
-      start = end;
+      if (found >= 0) {
+        return found;
+      }
+      start = pool.getPageEnd(start);
     }
     if (start >= to) {
-      return start;
+      return Math.max(from, to);
     }
     int found = getReader().findLowerBound(start, to, target);
     recordMiss(Math.min(found, to - 1));

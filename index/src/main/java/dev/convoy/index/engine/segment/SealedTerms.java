@@ -99,12 +99,21 @@ final class SealedTerms implements InvertedIndex {
 
   @Override
   public TermReader openTermReader() {
-    var term = new BytesRefBuilder();
-    return id -> {
-      TermBlock block = cachedBlocks.getBlock(id / BLOCK_SIZE);
-      int offset = block.termOffsets[id % BLOCK_SIZE];
-      term.copyBytes(block.terms, offset, block.termOffsets[id % BLOCK_SIZE + 1] - offset);
-      return term.get();
+    return new TermReader() {
+      private final BytesRefBuilder term = new BytesRefBuilder();
+      private @Nullable TermBlock block;
+      private int blockIndex;
+
+      @Override
+      public BytesRef readTerm(int id) {
+        if (block == null || blockIndex != id / BLOCK_SIZE) {
+          block = cachedBlocks.getBlock(id / BLOCK_SIZE);
+          blockIndex = id / BLOCK_SIZE;
+        }
+        int offset = block.termOffsets[id % BLOCK_SIZE];
+        term.copyBytes(block.terms, offset, block.termOffsets[id % BLOCK_SIZE + 1] - offset);
+        return term.get();
+      }
     };
   }
 
@@ -165,14 +174,14 @@ final class SealedTerms implements InvertedIndex {
         readOffsets(block, block.readVarInt(), count, statistics.sumTotalTermFreq());
     IntegerColumn repeatCounts = IntegerLists.readList(block, count);
     int[] termOffsets = readOffsets(block, 0, count, count * IndexWriter.MAX_TERM_LENGTH);
-    IntegerColumn prefixLengths = IntegerLists.readList(block, count);
+    long[] prefixLengths = readValues(block, count);
     ByteReader suffixes = CompressedBlock.readFrom(block);
     byte[] terms = new byte[termOffsets[count]];
     byte[] previous = headerBytes;
     int previousOffset = getSeparatorOffset(blockIndex);
     for (int index = 0; index < count; index++) {
       int offset = termOffsets[index];
-      int prefixLength = (int) prefixLengths.getValue(index);
+      int prefixLength = (int) prefixLengths[index];
       int suffixLength = termOffsets[index + 1] - offset - prefixLength;
       System.arraycopy(previous, previousOffset, terms, offset, prefixLength);
       System.arraycopy(
@@ -189,18 +198,23 @@ final class SealedTerms implements InvertedIndex {
         2L * Integer.BYTES * count + terms.length + block.array().length);
   }
 
+  private static long[] readValues(ByteReader block, int count) {
+    long[] values = new long[count];
+    IntegerLists.readList(block, count).copyTo(values, count);
+    return values;
+  }
+
   /**
    * Reads {@code count} lengths, and returns their prefix sums from {@code start} up to {@code
    * maxEnd}.
    */
   private static int[] readOffsets(ByteReader block, int start, int count, int maxEnd) {
-    IntegerColumn lengths = IntegerLists.readList(block, count);
+    long[] lengths = readValues(block, count);
     int[] offsets = new int[count + 1];
     offsets[0] = start;
     for (int index = 0; index < count; index++) {
       offsets[index + 1] =
-          offsets[index]
-              + (int) Objects.checkIndex(lengths.getValue(index), maxEnd + 1L - offsets[index]);
+          offsets[index] + (int) Objects.checkIndex(lengths[index], maxEnd + 1L - offsets[index]);
     }
     return offsets;
   }

@@ -17,6 +17,9 @@ public final class PooledArray {
   /** The result of {@link #findValue} for an absent page. An element can equal it too. */
   public static final long ABSENT = Long.MIN_VALUE;
 
+  public static final int ABSENT_INDEX = -1;
+  public static final int LATER_INDEX = -2;
+
   /** A shorter array would waste most of its frame. */
   public static final int MIN_LENGTH = 4096;
 
@@ -104,6 +107,38 @@ public final class PooledArray {
       done = next;
     }
     return to;
+  }
+
+  /**
+   * Like {@link LongArray#findLowerBound} within the page of {@code from}, which must be below
+   * {@code to}. Returns {@link #LATER_INDEX} if every element of the range in that page is smaller,
+   * and {@link #ABSENT_INDEX} if the page is absent.
+   */
+  public int findLowerBound(int from, int to, long target) {
+    int page = from / pageLength;
+    long entry = pages.findEntry(page);
+    if (entry == PagePool.NO_ENTRY || from < 0) {
+      return ABSENT_INDEX;
+    }
+    int pageStart = page * pageLength;
+    int end = Math.min(to - pageStart, pageLength);
+    int low = end == pageLength && readField(entry, end - 1) < target ? end : from - pageStart;
+    int high = low;
+    for (int step = 1; high < end && readField(entry, high) < target; step <<= 1) {
+      low = high + 1;
+      high += step;
+    }
+    for (high = Math.min(high, end); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (readField(entry, middle) < target) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return !pages.isCurrent(page, entry)
+        ? ABSENT_INDEX
+        : low == end ? LATER_INDEX : pageStart + low;
   }
 
   /** Like {@link LongArray#copyRange}. Returns false if a page is absent. */

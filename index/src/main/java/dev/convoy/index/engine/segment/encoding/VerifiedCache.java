@@ -14,11 +14,14 @@ public final class VerifiedCache {
   private static final int ENTRY_OVERHEAD_BYTES = 56;
 
   /** Copies of the blocks of all mapped segments of the process. */
-  static final VerifiedCache BLOCKS = new VerifiedCache(SegmentInput.BLOCK_BYTES, 25);
+  static final VerifiedCache BLOCKS = new VerifiedCache(SegmentInput.BLOCK_BYTES, 50);
 
-  /** By page, the checksums of its blocks. A miss costs about as much as 64 in {@link #BLOCKS}. */
+  /**
+   * By page of a file in the first version, the checksums of its blocks. A miss costs about as much
+   * as 64 in {@link #BLOCKS}.
+   */
   static final VerifiedCache BLOCK_CHECKSUMS =
-      new VerifiedCache(SegmentInput.BLOCKS_PER_PAGE * Integer.BYTES, 75);
+      new VerifiedCache(SegmentInput.BLOCKS_PER_PAGE * Integer.BYTES, 50);
 
   private final int valueBytes;
   private final int sharePercent;
