@@ -4,6 +4,8 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.read.FrozenTimeRanges;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Checks that a region which has frozen an index holds exactly the recorded logs. */
@@ -16,6 +18,10 @@ record FreezeChecker(World world) {
           FrozenLogs.isFrozen(
               previous.indices().getOrDefault(index.getUuid(), IndexInfo.getDefaultInstance()));
       if (FrozenLogs.isFrozen(index) && !wasFrozen) {
+        world.countEvent(
+            index.getHasCompleteRanges()
+                ? "freezes with complete ranges"
+                : "freezes with other ranges");
         world.countEvent(index.hasFollow() ? "freezes on followers" : "freezes on leaders");
         region.machines.stream()
             .flatMap(machine -> Stream.ofNullable(machine.getProcess()))
@@ -55,5 +61,15 @@ record FreezeChecker(World world) {
     Invariant.FROZEN_LOGS_STAY.check(
         history.getEnd() <= end,
         () -> "%s has %s, but is frozen at end %d".formatted(copy, history, end));
+    var ranges = new FrozenTimeRanges(List.of(index));
+    history
+        .streamDocuments()
+        .map(record -> record.origins().event())
+        .filter(event -> event.isPresent())
+        .forEach(
+            event ->
+                Invariant.FROZEN_RANGES_COVER_EVENTS.check(
+                    ranges.selectShards(event.timestampMillis(), event.timestampMillis()).get(0),
+                    () -> "%s has %s outside %s".formatted(copy, event, index.getTimeRanges())));
   }
 }

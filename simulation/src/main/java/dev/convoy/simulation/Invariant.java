@@ -67,6 +67,8 @@ enum Invariant {
   RESTORES_ARE_COMPLETE,
   /** The primary of a frozen index commits nothing beyond its recorded log. */
   FROZEN_LOGS_STAY,
+  /** The catalog excludes a frozen generation from no search that one of its events matches. */
+  FROZEN_RANGES_COVER_EVENTS,
   /** The protocol throws no exception, including those of its own assertions. */
   NO_EXCEPTION;
 

@@ -87,7 +87,11 @@ public final class FrozenLogs {
   }
 
   public static IndexInfo.Builder clearRecord(IndexInfo.Builder index) {
-    return index.clearFrozenLogs().clearUnconfirmedShards().clearFreezeId();
+    return index
+        .clearFrozenLogs()
+        .clearUnconfirmedShards()
+        .clearFreezeId()
+        .clearHasCompleteRanges();
   }
 
   /**

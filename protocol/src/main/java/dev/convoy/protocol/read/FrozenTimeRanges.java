@@ -1,6 +1,5 @@
 package dev.convoy.protocol.read;
 
-import dev.convoy.model.RetryWindow;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.IndexInfo;
@@ -64,7 +63,7 @@ public final class FrozenTimeRanges {
   /** A flag would change the freshness that the generation's copies report. */
   private static boolean hasFinalRanges(IndexInfo index) {
     return FrozenLogs.isFrozen(index)
-        && RetryWindow.isFinished(index)
+        && index.getHasCompleteRanges()
         && !index.getIncomplete()
         && !index.getMayHaveDuplicates();
   }

@@ -53,7 +53,9 @@ public final class Freezes {
     IndexInfo.Builder confirmed = FrozenLogs.confirmShard(index.toBuilder(), number, log);
     if (confirmed.getUnconfirmedShardsCount() == 0) {
       if (!index.hasFollow()) {
-        confirmed.setFreezeId(drawFreezeId(transaction));
+        confirmed
+            .setFreezeId(drawFreezeId(transaction))
+            .setHasCompleteRanges(hasOneHistory(transaction.getCluster(), index));
       } else {
         // A former leader's leases would count again if it returned to the lead, and no feed would
         // renew them.
@@ -196,6 +198,15 @@ public final class Freezes {
         && !RoleChanges.isPending(cluster)
         && !Completeness.mayLackWrites(cluster)
         && transaction.getCounts().getTailSourceCount(cluster.getName()) == 0;
+  }
+
+  /**
+   * Another leader may have recorded the time ranges of a shorter log than the one that remains.
+   */
+  private static boolean hasOneHistory(ClusterInfo cluster, IndexInfo index) {
+    return index.getOrigin().getEpoch() == cluster.getEpoch()
+        && index.getOrigin().getIncarnation() == cluster.getIncarnation()
+        && index.getSourceUuid() == 0;
   }
 
   /** The upstream shows that the leader awaits no tail of {@code shard}. */

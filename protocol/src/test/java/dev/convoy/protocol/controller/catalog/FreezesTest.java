@@ -14,7 +14,10 @@ import dev.convoy.model.proto.UnfreezeReason;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.following.CatalogMirror;
 import dev.convoy.protocol.controller.settings.IndexSettings;
+import dev.convoy.protocol.read.FrozenTimeRanges;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +51,27 @@ class FreezesTest {
     assertThat(east.getState().unfrozenIndices()).hasSize(6);
     confirmLogs(east, LOG);
     assertThat(east.getState().unfrozenIndices()).hasSize(1);
+  }
+
+  @Test
+  void searchReliesOnTheRangesOnlyIfTheBranchThatCreatedTheIndexHasFrozenIt() {
+    confirmLogs(east, LOG);
+    Supplier<Boolean> isExcluded =
+        () -> new FrozenTimeRanges(List.of(east.getIndex(oldest))).selectShards(5, 5).isEmpty();
+    assertThat(isExcluded.get()).isTrue();
+
+    home.report(home.getShard(oldest), ShardReport.newBuilder().setUnfreeze(UnfreezeReason.WRITE));
+    home.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster -> cluster.setIncarnation(cluster.getIncarnation() + 1)));
+    home.advance(Duration.ofMinutes(11));
+    confirmLogs(home, LOG);
+    east.mirror(home);
+    confirmLogs(east, LOG);
+
+    assertThat(FrozenLogs.isFrozen(east.getIndex(oldest))).isTrue();
+    assertThat(isExcluded.get()).isFalse();
   }
 
   @Test

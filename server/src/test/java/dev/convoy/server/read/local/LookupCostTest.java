@@ -218,6 +218,10 @@ class LookupCostTest {
                 .register());
     assertThat(search("", RECENT_SEARCH).listHitIds()).containsExactly("d30", "late");
 
+    freezeGeneration(2, 20_000);
+    cluster.updateIndex(2, IndexInfo.Builder::clearHasCompleteRanges);
+    assertThat(search("", RECENT_SEARCH).listHitIds()).containsExactly("d30", "late");
+
     cluster.updateIndex(5, index -> index.putSettings("index.max_result_window", "5"));
     assertThat(search("size=6", RECENT_SEARCH).status()).isEqualTo(400);
   }
@@ -250,7 +254,7 @@ class LookupCostTest {
             FrozenLogs.closeIndex(index)
                 .clearUnconfirmedShards()
                 .setFreezeId(uuid)
-                .addFinishedShards(0)
+                .setHasCompleteRanges(true)
                 .setTimeRanges(ranges.build()));
   }
 
