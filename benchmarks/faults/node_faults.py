@@ -74,11 +74,14 @@ async def hold_partitions(run: Run, partitions: list[tuple[str, ...]], seconds: 
     await run.cluster.run_command("heal")
 
 
-async def isolate_zone(run: Run, region: str) -> None:
-    """Cuts the Raft leader's zone off from its own region and from the others."""
+async def isolate_zone(run: Run, region: str, is_staged: bool) -> None:
+    """Cuts the Raft leader's zone off from all regions: at once, or in stages of a few seconds that end with its own region."""
     zone = run.cluster.members[await run.cluster.get_raft_leader(region)]["zone"]
     await run.exclude_nodes([name for name in run.cluster.list_nodes(region) if run.cluster.members[name]["zone"] == zone])
-    await hold_partitions(run, [(zone, other) for other in sorted(REGIONS, key=lambda other: other == region)], 12)
+    partitions = [(zone, other) for other in sorted(REGIONS, key=lambda other: other == region)]
+    if not is_staged:
+        await asyncio.gather(*(run.cluster.run_command("partition", *arguments) for arguments in partitions))
+    await hold_partitions(run, partitions if is_staged else [], 12)
 
 
 async def block_one_direction(run: Run, region: str) -> None:

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -89,6 +91,7 @@ public final class RaftMember implements Closeable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration APPLY_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration MAX_DISK_LAG = Duration.ofSeconds(3);
+  private static final Duration TRANSFER_WAIT = Duration.ofSeconds(1);
   private static final Duration SNAPSHOT_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private final RaftRpc rpc;
@@ -354,6 +357,7 @@ public final class RaftMember implements Closeable {
   private RaftClientReply waitForReply(CompletableFuture<RaftClientReply> reply, Runnable onDelay)
       throws IOException, InterruptedException {
     long lagSinceNanos = System.nanoTime();
+    boolean hasTriedTransfer = false;
     while (true) {
       try {
         return reply.get(COMMIT_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -363,9 +367,11 @@ public final class RaftMember implements Closeable {
         if (!isBehindFollowers(
             division.getRaftLog().getFlushIndex(), division.getInfo().getFollowerMatchIndices())) {
           lagSinceNanos = nowNanos;
-        } else if (nowNanos - lagSinceNanos > MAX_DISK_LAG.toNanos()) {
+        } else if (nowNanos - lagSinceNanos
+            > (hasTriedTransfer ? TRANSFER_WAIT : MAX_DISK_LAG).toNanos()) {
           lagSinceNanos = nowNanos;
-          stepDown();
+          stepDown(hasTriedTransfer ? null : findLongestFollower());
+          hasTriedTransfer = !hasTriedTransfer;
         }
       } catch (ExecutionException | CancellationException failure) {
         throw new IOException("Raft failed to commit an entry: " + failure.getMessage(), failure);
@@ -385,12 +391,32 @@ public final class RaftMember implements Closeable {
             > (matchIndices.length + 1) / 2;
   }
 
-  /** Ratis commits nothing that the leader has not flushed, and keeps it as the leader anyway. */
-  private void stepDown() throws IOException {
+  /**
+   * Returns null unless this member leads. Ratis lists the followers in the order of the indices.
+   */
+  private @Nullable String findLongestFollower() {
+    List<ServerRpcProto> followers =
+        division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
+    long[] matchIndices = division.getInfo().getFollowerMatchIndices();
+    return matchIndices == null || matchIndices.length != followers.size()
+        ? null
+        : IntStream.range(0, matchIndices.length)
+            .boxed()
+            .max(Comparator.comparingLong(index -> matchIndices[index]))
+            .map(index -> followers.get(index).getId().getId().toStringUtf8())
+            .orElse(null);
+  }
+
+  /**
+   * Ratis commits nothing that the leader has not flushed, and keeps it as the leader anyway.
+   * Without a {@code successor} an election timeout passes first, and this member may campaign
+   * again.
+   */
+  private void stepDown(@Nullable String successor) throws IOException {
     LOGGER.warn(
         "giving up the Raft leadership: the followers' logs have been ahead of this disk for {} s",
         MAX_DISK_LAG.toSeconds());
-    transferLeadership(null);
+    transferLeadership(successor);
   }
 
   /** Starts a transfer to {@code successor}, or to any member if it is null. It may fail. */
