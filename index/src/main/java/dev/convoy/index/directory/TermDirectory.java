@@ -60,7 +60,7 @@ public final class TermDirectory implements Closeable {
   private static final int MAX_SHARDS_PER_NEW_RUN = 4096;
   private static final long GARBAGE_CHECK_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  /** Runs of this total size are assumed to be in the page cache, and are cheap to rewrite. */
+  /** Runs of this size are assumed to be in the page cache, and are cheap to rewrite. */
   private static final long SMALL_RUN_BYTES = 32 << 20;
 
   private final CopyCoverage coverage = new CopyCoverage();
@@ -137,19 +137,15 @@ public final class TermDirectory implements Closeable {
     return pageReadCount.sum();
   }
 
-  /** Returns whether a lookup is unlikely to wait for the disk. */
-  public boolean isLookupCheap() {
-    return getSizeBytes() <= SMALL_RUN_BYTES;
-  }
-
   /**
    * Finds the documents that have any of {@code values} in {@code field}, with one read per value
    * and run. Returns null if a run is unreadable.
    *
    * @param deadlineCheck runs before each read, and may throw
+   * @param beforeDiskRead runs before a read that is likely to wait for the disk, and may throw
    */
   public @Nullable TermMatches findMatches(
-      String field, Set<String> values, Runnable deadlineCheck) {
+      String field, Set<String> values, Runnable deadlineCheck, Runnable beforeDiskRead) {
     List<TermKey> keys = values.stream().map(value -> ShardTerms.computeKey(field, value)).toList();
     Set<ShardId> namedShards =
         field.equals(ColumnSet.ID_FIELD)
@@ -164,7 +160,13 @@ public final class TermDirectory implements Closeable {
       try {
         var postingsByRun = new ArrayList<Postings>();
         for (TermRun run : current.runs) {
-          postingsByRun.add(findPostings(run, field, keys, deadlineCheck));
+          postingsByRun.add(
+              findPostings(
+                  run,
+                  field,
+                  keys,
+                  deadlineCheck,
+                  run.sizeBytes <= SMALL_RUN_BYTES ? () -> {} : beforeDiskRead));
         }
         return new TermMatches(coverage, current, field, postingsByRun, namedShards);
       } catch (IOException | CorruptDataException failure) {
@@ -204,7 +206,7 @@ public final class TermDirectory implements Closeable {
     for (TermRun run : absent.view.runs) {
       pageReadCount.increment();
       postings.clear();
-      run.findPostings(key, postings);
+      run.findPostings(key, postings, () -> {});
       for (int index = 0; index < postings.size(); index++) {
         if (run.summaries.get(postings.getOrdinal(index)).key() == summary.key()) {
           return true;
@@ -276,13 +278,18 @@ public final class TermDirectory implements Closeable {
   }
 
   private Postings findPostings(
-      TermRun run, String field, List<TermKey> keys, Runnable deadlineCheck) throws IOException {
+      TermRun run,
+      String field,
+      List<TermKey> keys,
+      Runnable deadlineCheck,
+      Runnable beforeDiskRead)
+      throws IOException {
     var postings = new Postings();
     IntPredicate isSingleValued =
         ordinal -> !run.summaries.get(ordinal).fields().multiValued().contains(field);
     for (TermKey key : keys) {
       deadlineCheck.run();
-      run.findPostings(key, postings);
+      run.findPostings(key, postings, beforeDiskRead);
       if (postings.size() > 2 * run.summaries.size()) {
         postings.sortAndCombine(isSingleValued);
       }

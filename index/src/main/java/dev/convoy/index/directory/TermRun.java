@@ -54,7 +54,8 @@ final class TermRun implements Closeable {
     try {
       sizeBytes = file.getSizeBytes();
       long trailerEnd = sizeBytes - FOOTER_BYTES;
-      ByteReader trailer = readBlock(readBlock(trailerEnd, sizeBytes).readLong(), trailerEnd);
+      ByteReader trailer =
+          readBlock(readBlock(trailerEnd, sizeBytes, () -> {}).readLong(), trailerEnd, () -> {});
       if (trailer.readVarInt() != FORMAT_VERSION) {
         throw new CorruptDataException(path + " does not have format version " + FORMAT_VERSION);
       }
@@ -98,13 +99,14 @@ final class TermRun implements Closeable {
   }
 
   /** Adds the postings of {@code key} and of its fingerprint. */
-  void findPostings(TermKey key, Postings output) throws IOException {
+  void findPostings(TermKey key, Postings output, Runnable beforeDiskRead) throws IOException {
     int found = Arrays.binarySearch(firstPrefixes, key.getPrefix());
     int pageIndex = found >= 0 ? found : -found - 2;
     if (pageIndex < 0) {
       return;
     }
-    for (RunPage page = readPage(pageIndex); page.next() && page.getPrefix() <= key.getPrefix(); ) {
+    for (RunPage page = readPage(pageIndex, beforeDiskRead);
+        page.next() && page.getPrefix() <= key.getPrefix(); ) {
       if (page.getPrefix() == key.getPrefix()
           && (page.getKey().isFingerprint() || page.getKey().equals(key))) {
         page.readPostings(IntUnaryOperator.identity(), output);
@@ -123,7 +125,7 @@ final class TermRun implements Closeable {
           if (nextPageIndex == firstPrefixes.length) {
             return false;
           }
-          page = readPage(nextPageIndex++);
+          page = readPage(nextPageIndex++, () -> {});
         }
         return true;
       }
@@ -163,21 +165,22 @@ final class TermRun implements Closeable {
     file.close();
   }
 
-  private RunPage readPage(int index) throws IOException {
+  private RunPage readPage(int index, Runnable beforeDiskRead) throws IOException {
     try {
       return new RunPage(
-          readBlock(pageOffsets[index], pageOffsets[index + 1]), firstPrefixes[index]);
+          readBlock(pageOffsets[index], pageOffsets[index + 1], beforeDiskRead),
+          firstPrefixes[index]);
     } catch (IOException | CorruptDataException failure) {
       isDamaged = true;
       throw failure;
     }
   }
 
-  private ByteReader readBlock(long start, long end) throws IOException {
+  private ByteReader readBlock(long start, long end, Runnable beforeDiskRead) throws IOException {
     if (start < 0 || end - start < CHECKSUM_BYTES) {
       throw new CorruptDataException(path + " has no block from offset " + start + " to " + end);
     }
-    byte[] block = file.readRange(start, end);
+    byte[] block = file.readRange(start, end, beforeDiskRead);
     int length = block.length - CHECKSUM_BYTES;
     if (new ByteReader(block, length, CHECKSUM_BYTES).readLong()
         != computeChecksum(block, length, start)) {

@@ -43,11 +43,12 @@ public record TermLookup(String field, TermMatches matches, boolean isWholeQuery
     }
     TermLookup best = null;
     for (Clause clause : clauses) {
-      if (!directory.isLookupCheap() || clause.values.size() > MAX_TRIAL_VALUE_COUNT) {
+      if (clause.values.size() > MAX_TRIAL_VALUE_COUNT) {
         budget.abortTrial();
       }
       TermMatches matches =
-          directory.findMatches(clause.field, clause.values, budget::checkDeadline);
+          directory.findMatches(
+              clause.field, clause.values, budget::checkDeadline, budget::abortTrial);
       if (matches != null
           && (best == null || matches.countCandidates() < best.matches.countCandidates())) {
         best = new TermLookup(clause.field, matches, clause.isWholeQuery);

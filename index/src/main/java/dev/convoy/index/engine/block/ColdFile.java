@@ -78,13 +78,25 @@ public final class ColdFile implements Closeable {
    * @throws IOException if the file is unavailable, which says nothing about its bytes
    */
   public byte[] readRange(long start, long end) throws IOException {
+    return readRange(start, end, () -> {});
+  }
+
+  /**
+   * Runs {@code beforeDiskRead}, which may throw, unless the page cache is known to have the start.
+   */
+  public byte[] readRange(long start, long end, Runnable beforeDiskRead) throws IOException {
     byte[] bytes = new byte[Math.toIntExact(end - start)];
-    readRange(start, end, bytes);
+    readRange(start, end, bytes, beforeDiskRead);
     return bytes;
   }
 
   /** Like {@link #readRange(long, long)}, into the first bytes of {@code bytes}. */
   void readRange(long start, long end, byte[] bytes) throws IOException {
+    readRange(start, end, bytes, () -> {});
+  }
+
+  private void readRange(long start, long end, byte[] bytes, Runnable beforeDiskRead)
+      throws IOException {
     if (!tryRetain()) {
       throw new ClosedChannelException();
     }
@@ -96,7 +108,8 @@ public final class ColdFile implements Closeable {
         SystemCalls.adviseRange(
             descriptor, start, end - start + readAheadBytes, SystemCalls.ADVICE_WILL_NEED);
       }
-      if (!readFully(start, bytes, (int) (end - start)) && readAheadBytes == ScanDetector.NO_SCAN) {
+      if (!readFully(start, bytes, (int) (end - start), beforeDiskRead)
+          && readAheadBytes == ScanDetector.NO_SCAN) {
         recordMiss(start, end);
       }
     } finally {
@@ -113,12 +126,14 @@ public final class ColdFile implements Closeable {
   }
 
   /** Returns false if the page cache is known to have lacked the first pages. */
-  private boolean readFully(long start, byte[] bytes, int byteCount) throws IOException {
+  private boolean readFully(long start, byte[] bytes, int byteCount, Runnable beforeDiskRead)
+      throws IOException {
     int firstLength = Math.min(byteCount, SystemCalls.MAX_READ_BYTES);
     int cachedCount = SystemCalls.readCachedBytes(descriptor, start, bytes, 0, firstLength);
     // Some file systems cannot report a miss, and then every scan reads ahead.
     if (cachedCount < firstLength) {
       adviceCredit = ADVICE_COUNT_PER_MISS;
+      beforeDiskRead.run();
     }
     for (int offset = Math.max(0, cachedCount); offset < byteCount; ) {
       int length = Math.min(byteCount - offset, SystemCalls.MAX_READ_BYTES);

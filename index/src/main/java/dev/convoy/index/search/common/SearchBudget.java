@@ -84,7 +84,7 @@ public final class SearchBudget implements AutoCloseable {
 
   /** A trial runs on an I/O thread, which must not wait for other threads. */
   public IdleCores getIdleCores() {
-    return Thread.currentThread().equals(trialThread) ? IdleCores.NONE : resources.idleCores();
+    return isTrial() ? IdleCores.NONE : resources.idleCores();
   }
 
   /** Returns the heap that all searches of the node share. */
@@ -118,9 +118,14 @@ public final class SearchBudget implements AutoCloseable {
     }
   }
 
+  /** Returns whether the calling thread is within {@link #runTrial}. */
+  public boolean isTrial() {
+    return Thread.currentThread().equals(trialThread);
+  }
+
   /** Ends a running trial. Precedes work that may take long without checking the deadline. */
   public void abortTrial() {
-    if (Thread.currentThread().equals(trialThread)) {
+    if (isTrial()) {
       throw new TrialAbortedException();
     }
   }

@@ -4,6 +4,7 @@ import dev.convoy.index.directory.ShardSummary;
 import dev.convoy.index.directory.SummarySet;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.directory.TermMatches;
+import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.search.SearchExecution;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.TermLookup;
@@ -45,9 +46,9 @@ final class DeferredShards {
   private final SearchBudget budget;
   private final List<IdleSet> idleSets = new ArrayList<>();
   private final Queue<DeferredShard> deferredShards;
-  private @Nullable TermLookup lookup;
-  private boolean isLookedUp;
+  private final LookupMemo memo;
   private int idleCandidateCount;
+  private boolean hasSealedCandidate;
 
   /** When {@link #pollTarget} last returned a shard. */
   private @Nullable Long lastPollNanos;
@@ -57,6 +58,12 @@ final class DeferredShards {
 
   /** {@code index} has the mapping of the shard's index. */
   private record DeferredShard(TermMatches.Match match, IndexInfo index) {}
+
+  /** Keeps the lookup of one read on one node for its further attempts, which never overlap. */
+  static final class LookupMemo {
+    private @Nullable TermLookup lookup;
+    private boolean isLookedUp;
+  }
 
   private record IdleSet(IdleShards shards, BitSet positions) {}
 
@@ -69,7 +76,14 @@ final class DeferredShards {
       TermDirectory directory,
       ShardPrefetcher prefetcher,
       ClusterState state,
+      LookupMemo memo,
       SearchBudget budget) {
+    this.memo = memo;
+    // The shards that a generated id names can change, as a restored copy opens.
+    if (memo.lookup != null && memo.lookup.field().equals(ColumnSet.ID_FIELD)) {
+      memo.lookup = null;
+      memo.isLookedUp = false;
+    }
     this.prefetcher = prefetcher;
     this.request = request;
     this.directory = directory;
@@ -91,7 +105,7 @@ final class DeferredShards {
     idleSets.add(new IdleSet(shards, positions));
   }
 
-  /** Returns the number of idle shards that {@link #pollTarget} could not exclude. */
+  /** Returns the number of idle shards that {@link #selectIdleShards} could not exclude. */
   int getIdleCandidateCount() {
     return idleCandidateCount;
   }
@@ -121,21 +135,45 @@ final class DeferredShards {
     return true;
   }
 
-  /** Returns the next shard to open, or null once {@code execution} has counted all the others. */
-  @Nullable ShardTarget pollTarget(SearchExecution execution) {
+  /**
+   * Finds the idle shards that may have a match. It precedes the search of any shard, so that an
+   * I/O thread gives a read up before it has done the work that a search thread would repeat.
+   */
+  void selectIdleShards(SearchExecution execution) {
     if (hasIdleShards()) {
       int countBefore = deferredShards.size();
       enqueueIdleShards(execution);
       idleCandidateCount = deferredShards.size() - countBefore;
-      idleSets.clear();
+      if (budget.isTrial() && expectsDiskRead(execution)) {
+        budget.abortTrial();
+      }
     }
+  }
+
+  /** If the newest generation alone would fill the page, the write index probably does. */
+  private boolean expectsDiskRead(SearchExecution execution) {
+    DeferredShard newest = deferredShards.peek();
+    return hasSealedCandidate
+        && newest != null
+        && (memo.lookup == null
+            || !memo.lookup.isWholeQuery()
+            || newest.match.count() < execution.countMissingHits());
+  }
+
+  /** Returns the next shard to open, or null once {@code execution} has counted all the others. */
+  @Nullable ShardTarget pollTarget(SearchExecution execution) {
     boolean isCold = lastPollNanos != null && System.nanoTime() - lastPollNanos > COLD_SHARD_NANOS;
     for (DeferredShard next; (next = deferredShards.poll()) != null; ) {
       prefetchedCount--;
       int matchCount =
-          lookup != null && lookup.isWholeQuery() ? next.match.count() : TermMatches.UNKNOWN;
+          memo.lookup != null && memo.lookup.isWholeQuery()
+              ? next.match.count()
+              : TermMatches.UNKNOWN;
       if (!execution.trySkipShard(next.index, next.match.summary().maxTimestamp(), matchCount)) {
-        if (isCold && prefetchedCount < 0 && lookup != null && request.aggregations().isEmpty()) {
+        if (isCold
+            && prefetchedCount < 0
+            && memo.lookup != null
+            && request.aggregations().isEmpty()) {
           prefetchShards(execution.countMissingHits() - Math.max(1, next.match.count()));
         }
         lastPollNanos = System.nanoTime();
@@ -184,7 +222,7 @@ final class DeferredShards {
       }
     }
     TermMatches allTerms =
-        isLookedUp || shardCount >= MIN_LOOKUP_SHARD_COUNT ? lookUpTerms() : null;
+        memo.isLookedUp || shardCount >= MIN_LOOKUP_SHARD_COUNT ? lookUpTerms() : null;
     for (Candidates part : candidates) {
       SummarySet summaries = part.shards.summaries;
       TermMatches terms = appliesTo(part.index) ? allTerms : null;
@@ -198,6 +236,7 @@ final class DeferredShards {
       }
       for (TermMatches.Match match : matches) {
         if (match.count() != 0) {
+          hasSealedCandidate |= part.shards.isLikelySealed(match.summary());
           deferredShards.add(new DeferredShard(match, part.index));
         }
       }
@@ -214,7 +253,7 @@ final class DeferredShards {
   }
 
   private boolean appliesTo(IndexInfo index) {
-    return lookup != null && lookup.appliesTo(index);
+    return memo.lookup != null && memo.lookup.appliesTo(index);
   }
 
   private @Nullable IndexInfo findIndex(ShardSummary summary) {
@@ -222,10 +261,10 @@ final class DeferredShards {
   }
 
   private @Nullable TermMatches lookUpTerms() {
-    if (!isLookedUp) {
-      lookup = TermLookup.lookUpQuery(request, directory, budget);
-      isLookedUp = true;
+    if (!memo.isLookedUp) {
+      memo.lookup = TermLookup.lookUpQuery(request, directory, budget);
+      memo.isLookedUp = true;
     }
-    return lookup == null ? null : lookup.matches();
+    return memo.lookup == null ? null : memo.lookup.matches();
   }
 }

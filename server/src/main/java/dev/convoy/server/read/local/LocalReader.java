@@ -84,11 +84,12 @@ public record LocalReader(
       }
     }
     if (waits.isEmpty()) {
+      var memo = new DeferredShards.LookupMemo();
       return executor.runShardRead(
           request.read().isShort()
               && request.targets().size() + request.sets().size() <= MAX_INLINE_TARGET_COUNT,
           budget,
-          attempt -> readSnapshots(request, attempt));
+          attempt -> readSnapshots(request, memo, attempt));
     }
     var caughtUp = CompletableFuture.allOf(waits.values().toArray(CompletableFuture<?>[]::new));
     return caughtUp
@@ -196,13 +197,19 @@ public record LocalReader(
   }
 
   private <R> ReadOutcome<R> readSnapshots(NodeRequest<R> request, SearchBudget budget) {
+    return readSnapshots(request, new DeferredShards.LookupMemo(), budget);
+  }
+
+  private <R> ReadOutcome<R> readSnapshots(
+      NodeRequest<R> request, DeferredShards.LookupMemo memo, SearchBudget budget) {
     ReadAdmission initial = metadata.createReadAdmission();
     TermDirectory directory = shards.getTermDirectory();
     DeferredShards deferred =
         directory != null
                 && request.read() instanceof SearchRead search
                 && request.requirements().pin() == null
-            ? new DeferredShards(search.request(), directory, prefetcher, initial.state(), budget)
+            ? new DeferredShards(
+                search.request(), directory, prefetcher, initial.state(), memo, budget)
             : null;
     List<ShardTarget> targets = new ArrayList<>(request.targets());
     ReadOutcome<R> idleOutcome = ReadOutcome.ofFailures(List.of());

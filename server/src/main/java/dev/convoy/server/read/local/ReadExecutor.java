@@ -35,6 +35,13 @@ public final class ReadExecutor implements Executor, AutoCloseable {
   private static final int MIN_REFUSAL_TASKS = 256;
   private static final long REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  // A queue that has not emptied for this long is no burst. It then adds delay and no throughput,
+  // so
+  // a much shorter one refuses reads.
+  private static final long SUSTAINED_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MIN_SUSTAINED_REFUSAL_TASKS = 64;
+  private static final long SUSTAINED_REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final int MAX_INLINE_REQUEST_BYTES = 2_048;
   private static final long MAX_BUSY_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -193,7 +200,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     if (pool.isShutdown()) {
       throw createStoppingError();
     }
-    if (scheduler.hasBacklog(MIN_REFUSAL_TASKS, REFUSAL_DELAY_NANOS)) {
+    if (isOverloaded(scheduler)) {
       throw ConvoyException.overloaded("this node receives reads faster than it answers them");
     }
     if (!permits.tryAcquire()) {
@@ -203,6 +210,12 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     return CompletableFuture.completedFuture(read)
         .thenComposeAsync(Supplier::get, executor)
         .whenComplete((_, _) -> permits.release());
+  }
+
+  static boolean isOverloaded(SearchScheduler scheduler) {
+    return scheduler.getBacklogNanos() > SUSTAINED_BACKLOG_NANOS
+        ? scheduler.hasBacklog(MIN_SUSTAINED_REFUSAL_TASKS, SUSTAINED_REFUSAL_DELAY_NANOS)
+        : scheduler.hasBacklog(MIN_REFUSAL_TASKS, REFUSAL_DELAY_NANOS);
   }
 
   private void startThread(Runnable task) {

@@ -78,6 +78,7 @@ public record SearchRead(SearchRequest request) implements ShardRead<PartialResu
   public PartialResult execute(ShardBatches shards, SearchBudget budget) {
     try (SearchBudget checkedBudget = budget.createChild(new RetiredTailCheck(shards, budget))) {
       var execution = new SearchExecution(request, checkedBudget);
+      shards.selectIdleShards(execution);
       for (int position = 0; ; ) {
         List<SearchExecution.Shard> opened = new ArrayList<>(shards.getBatch().size() - position);
         while (position < shards.getBatch().size()) {

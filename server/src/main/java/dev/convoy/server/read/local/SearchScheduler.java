@@ -60,6 +60,7 @@ final class SearchScheduler implements Executor {
   // The first level's queue, for threads that do not take the lock.
   private volatile int newTaskCount;
   private volatile long oldestNewTaskNanos;
+  private volatile long newTasksSinceNanos;
 
   /** {@code running} is in order of arrival in the level. */
   private record Level(long quantumNanos, Queue<Task> waiting, List<Task> running) {
@@ -160,6 +161,11 @@ final class SearchScheduler implements Executor {
    */
   boolean hasBacklog(int minCount, long delayNanos) {
     return newTaskCount >= minCount && clock.getAsLong() - oldestNewTaskNanos > delayNanos;
+  }
+
+  /** Returns for how long some task has been waiting to start, without an interruption. */
+  long getBacklogNanos() {
+    return newTaskCount == 0 ? 0 : clock.getAsLong() - newTasksSinceNanos;
   }
 
   synchronized int countWaitingTasks() {
@@ -279,6 +285,9 @@ final class SearchScheduler implements Executor {
     Queue<Task> newTasks = levels.getFirst().waiting;
     if (!newTasks.isEmpty()) {
       oldestNewTaskNanos = newTasks.element().queuedNanos;
+      if (newTaskCount == 0) {
+        newTasksSinceNanos = nowNanos;
+      }
     }
     newTaskCount = newTasks.size();
     return started;

@@ -86,6 +86,13 @@ final class ShardBatches implements AutoCloseable {
     return true;
   }
 
+  /** Call it once, before {@code execution} searches a shard. */
+  void selectIdleShards(SearchExecution execution) {
+    if (deferredShards != null) {
+      deferredShards.selectIdleShards(execution);
+    }
+  }
+
   /** Continues after the last batch with the deferred shards that {@code execution} needs next. */
   void resumeDeferredShards(SearchExecution execution) {
     if (isLastBatch() && deferredShards != null) {

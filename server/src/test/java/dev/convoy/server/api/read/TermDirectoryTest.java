@@ -349,7 +349,7 @@ class TermDirectoryTest {
   }
 
   private TermMatches findMatches(String tag) {
-    return directory.findMatches("tag", Set.of(tag), () -> {});
+    return directory.findMatches("tag", Set.of(tag), () -> {}, () -> {});
   }
 
   private void reopenDirectory() throws IOException {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,6 +83,32 @@ class SearchSchedulerTest {
     search.finishSearch();
     waiting.join();
     assertThat(scheduler.hasBacklog(1, 0)).isFalse();
+  }
+
+  @Test
+  void queueThatNeverEmptiesRefusesReadsSoonerThanABurst() {
+    Queue<Runnable> threads = new ArrayDeque<>();
+    var stalled = new SearchScheduler(1, threads::add, _ -> {}, nowNanos::get);
+    List<Boolean> refusals = new ArrayList<>();
+    // Each task takes 2 ms and adds another, so 100 tasks always wait, for 200 ms.
+    var task =
+        new Runnable() {
+          @Override
+          public void run() {
+            nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(2));
+            refusals.add(ReadExecutor.isOverloaded(stalled));
+            if (refusals.size() < 600) {
+              stalled.execute(this);
+            }
+          }
+        };
+    IntStream.rangeClosed(0, 100).forEach(_ -> stalled.execute(task));
+
+    threads.remove().run();
+
+    assertThat(refusals.subList(0, 500)).containsOnly(false);
+    assertThat(refusals.subList(500, 600)).containsOnly(true);
+    assertThat(refusals.getLast()).isFalse();
   }
 
   @Test
