@@ -1,5 +1,6 @@
 package dev.convoy.model;
 
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import java.util.Map;
@@ -24,6 +25,9 @@ public record CatalogSize(
   /** An index of one shard is two entities, and was measured at 1.9 to 2.5 KB per copy. */
   private static final int ENTITY_BYTES = 1_100;
 
+  /** With its share of the decoded entries that the node's copies and searches hold. */
+  private static final int FROZEN_ENTITY_BYTES = 400;
+
   public long getTotalBytes() {
     return indexBytes + resourceBytes;
   }
@@ -33,7 +37,9 @@ public record CatalogSize(
     if (index == null) {
       return this;
     }
-    long copyBytes = (1L + index.getShardCount()) * ENTITY_BYTES;
+    long copyBytes =
+        (1L + index.getShardCount())
+            * (FrozenLogs.isFrozen(index) ? FROZEN_ENTITY_BYTES : ENTITY_BYTES);
     for (Map.Entry<String, String> setting : index.getSettingsMap().entrySet()) {
       copyBytes += setting.getKey().length() + estimateTextBytes(setting.getValue());
     }

@@ -35,7 +35,7 @@ public record ClusterState(
     PSortedMap<String, NodeInfo> nodes,
     IndexTable indexTable,
     PSortedMap<String, StreamInfo> streams,
-    PSortedMap<ShardId, ShardPlacement> shards,
+    ShardTable shardTable,
     PSortedMap<String, Resource> resources,
     PSortedMap<String, CatalogChange> changes,
     PSortedMap<Long, DetachedIndex> detachedIndices,
@@ -49,7 +49,7 @@ public record ClusterState(
           TreePMap.empty(),
           IndexTable.EMPTY,
           TreePMap.empty(),
-          TreePMap.empty(),
+          ShardTable.EMPTY,
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
@@ -74,6 +74,11 @@ public record ClusterState(
     return indexTable.getUnfrozen();
   }
 
+  /** Returns every placement. A scan of many should use the outlines of {@link #shardTable}. */
+  public SortedMap<ShardId, ShardPlacement> shards() {
+    return shardTable.getPlacements();
+  }
+
   /** Returns the placements of {@link #unfrozenIndices}, in the order of {@link #shards}. */
   public List<ShardPlacement> listUnfrozenShards() {
     return listShards(unfrozenIndices().values());
@@ -95,6 +100,11 @@ public record ClusterState(
       replaced.put(index.getUuid(), index);
     }
     ClusterInfo newCluster = delta.hasCluster() ? delta.getCluster() : cluster;
+    IndexTable newIndexTable =
+        indexTable.apply(
+            delta.getRemovedIndicesList(),
+            delta.getIndicesList(),
+            newCluster.getFailover().getFrozenFollow());
     PSortedMap<String, Resource> newResources = resources;
     for (Resource removed : delta.getRemovedResourcesList()) {
       String key = formatResourceKey(removed);
@@ -110,16 +120,9 @@ public record ClusterState(
         delta.getVersion(),
         newCluster,
         update(nodes, delta.getRemovedNodesList(), delta.getNodesList(), NodeInfo::getName),
-        indexTable.apply(
-            delta.getRemovedIndicesList(),
-            delta.getIndicesList(),
-            newCluster.getFailover().getFrozenFollow()),
+        newIndexTable,
         update(streams, delta.getRemovedStreamsList(), delta.getStreamsList(), StreamInfo::getName),
-        update(
-            shards,
-            delta.getRemovedShardsList().stream().map(ShardId::fromKey).toList(),
-            delta.getShardsList(),
-            placement -> ShardId.fromKey(placement.getKey())),
+        shardTable.apply(delta, newIndexTable),
         newResources,
         update(
             changes, delta.getRemovedChangesList(), delta.getChangesList(), CatalogChange::getKey),
@@ -138,7 +141,7 @@ public record ClusterState(
 
   /** Returns the delta that turns {@link #EMPTY} into this state. */
   public MetadataDelta toSnapshot() {
-    return toSnapshot(indices().values(), shards.values());
+    return toSnapshot(indices().values(), shards().values());
   }
 
   /** As {@link #toSnapshot()}, with only the indices {@code uuids} and their shards. */
@@ -156,7 +159,7 @@ public record ClusterState(
             EMPTY.nodes,
             indexTable,
             EMPTY.streams,
-            EMPTY.shards,
+            EMPTY.shardTable,
             EMPTY.resources,
             EMPTY.changes,
             EMPTY.detachedIndices,
@@ -169,7 +172,7 @@ public record ClusterState(
     List<ShardPlacement> placements = new ArrayList<>();
     for (IndexInfo index : selected) {
       for (int shard = 0; shard < index.getShardCount(); shard++) {
-        ShardPlacement placement = shards.get(new ShardId(index.getUuid(), shard));
+        ShardPlacement placement = shards().get(new ShardId(index.getUuid(), shard));
         if (placement != null) {
           placements.add(placement);
         }
@@ -202,7 +205,7 @@ public record ClusterState(
 
   /** Returns whether {@link #findIndex} finds the index. */
   public boolean hasIndex(long uuid) {
-    IndexInfo index = indexTable.findInAnyRole(uuid);
+    IndexInfo index = indexTable.findOutline(uuid);
     return index != null && !isDeleted(index);
   }
 
@@ -279,8 +282,10 @@ public record ClusterState(
 
   /** Returns the id that the files of {@code shardId} carry, or {@code shardId} if it is absent. */
   public ShardId getSourceId(ShardId shardId) {
-    IndexInfo index = indices().get(shardId.indexUuid());
-    return index == null ? shardId : new ShardId(getSourceUuid(index), shardId.shard());
+    IndexInfo index = indexTable.findOutline(shardId.indexUuid());
+    return index == null || index.getSourceUuid() == 0
+        ? shardId
+        : new ShardId(index.getSourceUuid(), shardId.shard());
   }
 
   /** Returns the name that clients and privileges use: the stream of a backing index. */

@@ -2,9 +2,12 @@ package dev.convoy.model.freeze;
 
 import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -15,8 +18,8 @@ public final class IndexTable {
       new IndexTable(
           TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), FollowInfo.getDefaultInstance());
 
-  private final SlotMap<Long> byUuid;
-  private final SlotMap<String> byName;
+  private final SlotMap<Long, IndexSlot, IndexInfo> byUuid;
+  private final SlotMap<String, IndexSlot, IndexInfo> byName;
   private final PSortedMap<Long, IndexInfo> unfrozen;
   private final FollowInfo role;
 
@@ -25,8 +28,8 @@ public final class IndexTable {
       PSortedMap<String, IndexSlot> slotsByName,
       PSortedMap<Long, IndexInfo> unfrozen,
       FollowInfo role) {
-    byUuid = new SlotMap<>(slotsByUuid, role);
-    byName = new SlotMap<>(slotsByName, role);
+    byUuid = new SlotMap<>(slotsByUuid, (_, slot, isCached) -> slot.getIndex(role, isCached));
+    byName = new SlotMap<>(slotsByName, (_, slot, isCached) -> slot.getIndex(role, isCached));
     this.unfrozen = unfrozen;
     this.role = role;
   }
@@ -48,10 +51,26 @@ public final class IndexTable {
     return unfrozen;
   }
 
-  /** Returns the entry without updating its role and local settings, which would copy it. */
-  public @Nullable IndexInfo findInAnyRole(long uuid) {
+  /**
+   * Returns an entry that costs nothing to read, or null. That of a frozen index can have any role,
+   * and lacks its UUID, name, times, versions, write rate, window, time ranges and logs.
+   */
+  public @Nullable IndexInfo findOutline(long uuid) {
     IndexSlot slot = byUuid.slots.get(uuid);
-    return slot == null ? null : slot.getIndexInAnyRole();
+    return slot == null ? null : slot.outline;
+  }
+
+  /** Returns the visible indices whose {@link #findOutline outlines} match, by name. */
+  public Stream<IndexInfo> selectByOutline(Predicate<IndexInfo> predicate) {
+    Map<IndexInfo, Boolean> results = new IdentityHashMap<>();
+    return byName.slots.values().stream()
+        .filter(slot -> results.computeIfAbsent(slot.outline, predicate::test))
+        .map(slot -> slot.getIndex(role, false));
+  }
+
+  public boolean isFrozen(long uuid) {
+    IndexSlot slot = byUuid.slots.get(uuid);
+    return slot != null && slot.freezeId != 0;
   }
 
   Map<Long, IndexSlot> getSlots() {
@@ -67,20 +86,20 @@ public final class IndexTable {
     PSortedMap<String, IndexSlot> slotsByName = byName.slots;
     PSortedMap<Long, IndexInfo> newUnfrozen = unfrozen;
     for (Long uuid : removedUuids) {
-      IndexInfo removed = byUuid.get(uuid);
-      if (removed != null && isVisible(removed)) {
-        slotsByName = slotsByName.minus(removed.getName());
+      IndexSlot removed = byUuid.slots.get(uuid);
+      if (removed != null && isVisible(removed.outline)) {
+        slotsByName = slotsByName.minus(removed.name);
       }
       slotsByUuid = slotsByUuid.minus(uuid);
       newUnfrozen = newUnfrozen.minus(uuid);
     }
     // Two indices can exchange their names, so all former names go first.
     for (IndexInfo index : indices) {
-      IndexInfo previous = byUuid.get(index.getUuid());
+      IndexSlot previous = byUuid.slots.get(index.getUuid());
       if (previous != null
-          && isVisible(previous)
-          && !(isVisible(index) && previous.getName().equals(index.getName()))) {
-        slotsByName = slotsByName.minus(previous.getName());
+          && isVisible(previous.outline)
+          && !(isVisible(index) && previous.name.equals(index.getName()))) {
+        slotsByName = slotsByName.minus(previous.name);
       }
     }
     for (IndexInfo index : indices) {

@@ -1,7 +1,5 @@
 package dev.convoy.model.freeze;
 
-import dev.convoy.model.proto.FollowInfo;
-import dev.convoy.model.proto.IndexInfo;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Comparator;
@@ -12,23 +10,35 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 
-/**
- * An unmodifiable view of the entries of {@link IndexSlot}s in one role, in the order of the keys.
- */
+/** An unmodifiable view of the entries that slots hold, in the order of the keys. */
 @SuppressWarnings("JdkObsolete") // Readers need only ranges, which NavigableMap would triple.
-final class SlotMap<K> extends AbstractMap<K, IndexInfo> implements SortedMap<K, IndexInfo> {
-  final PSortedMap<K, IndexSlot> slots;
-  private final FollowInfo role;
+public final class SlotMap<K, S, V> extends AbstractMap<K, V> implements SortedMap<K, V> {
+  final PSortedMap<K, S> slots;
+  private final SlotReader<K, S, V> reader;
 
-  SlotMap(PSortedMap<K, IndexSlot> slots, FollowInfo role) {
+  /** Returns a slot's entry. */
+  @FunctionalInterface
+  public interface SlotReader<K, S, V> {
+    /** {@code isCached} is true for a lookup, and false for an iteration. */
+    V readSlot(K key, S slot, boolean isCached);
+  }
+
+  public SlotMap(PSortedMap<K, S> slots, SlotReader<K, S, V> reader) {
     this.slots = slots;
-    this.role = role;
+    this.reader = reader;
   }
 
   @Override
-  public @Nullable IndexInfo get(Object key) {
-    IndexSlot slot = slots.get(key);
-    return slot == null ? null : slot.getIndex(role);
+  @SuppressWarnings("unchecked") // Only a K has a slot.
+  public @Nullable V get(Object key) {
+    S slot = slots.get(key);
+    return slot == null ? null : reader.readSlot((K) key, slot, true);
+  }
+
+  @Override
+  public V getOrDefault(Object key, V defaultValue) {
+    V value = get(key);
+    return value == null ? defaultValue : value;
   }
 
   @Override
@@ -47,7 +57,7 @@ final class SlotMap<K> extends AbstractMap<K, IndexInfo> implements SortedMap<K,
   }
 
   @Override
-  public Set<Map.Entry<K, IndexInfo>> entrySet() {
+  public Set<Map.Entry<K, V>> entrySet() {
     return new AbstractSet<>() {
       @Override
       public int size() {
@@ -55,8 +65,8 @@ final class SlotMap<K> extends AbstractMap<K, IndexInfo> implements SortedMap<K,
       }
 
       @Override
-      public Iterator<Map.Entry<K, IndexInfo>> iterator() {
-        Iterator<Map.Entry<K, IndexSlot>> entries = slots.entrySet().iterator();
+      public Iterator<Map.Entry<K, V>> iterator() {
+        Iterator<Map.Entry<K, S>> entries = slots.entrySet().iterator();
         return new Iterator<>() {
           @Override
           public boolean hasNext() {
@@ -64,9 +74,10 @@ final class SlotMap<K> extends AbstractMap<K, IndexInfo> implements SortedMap<K,
           }
 
           @Override
-          public Map.Entry<K, IndexInfo> next() {
-            Map.Entry<K, IndexSlot> entry = entries.next();
-            return Map.entry(entry.getKey(), entry.getValue().getIndex(role));
+          public Map.Entry<K, V> next() {
+            Map.Entry<K, S> entry = entries.next();
+            return Map.entry(
+                entry.getKey(), reader.readSlot(entry.getKey(), entry.getValue(), false));
           }
         };
       }
@@ -79,18 +90,18 @@ final class SlotMap<K> extends AbstractMap<K, IndexInfo> implements SortedMap<K,
   }
 
   @Override
-  public SortedMap<K, IndexInfo> subMap(K fromKey, K toKey) {
-    return new SlotMap<>(slots.subMap(fromKey, toKey), role);
+  public SortedMap<K, V> subMap(K fromKey, K toKey) {
+    return new SlotMap<>(slots.subMap(fromKey, toKey), reader);
   }
 
   @Override
-  public SortedMap<K, IndexInfo> headMap(K toKey) {
-    return new SlotMap<>(slots.headMap(toKey), role);
+  public SortedMap<K, V> headMap(K toKey) {
+    return new SlotMap<>(slots.headMap(toKey), reader);
   }
 
   @Override
-  public SortedMap<K, IndexInfo> tailMap(K fromKey) {
-    return new SlotMap<>(slots.tailMap(fromKey), role);
+  public SortedMap<K, V> tailMap(K fromKey) {
+    return new SlotMap<>(slots.tailMap(fromKey), reader);
   }
 
   @Override

@@ -110,7 +110,7 @@ public final class CompactionPlanner {
     }
     return appliedEnd > Math.min(historyStart, Math.min(storedStart, placement.getCollectedStart()))
         || placement.getRetainsObjects()
-        || requireNonNull(state.indexTable().findInAnyRole(shardId.indexUuid()))
+        || requireNonNull(state.indexTable().findOutline(shardId.indexUuid()))
             .getStream()
             .isEmpty();
   }

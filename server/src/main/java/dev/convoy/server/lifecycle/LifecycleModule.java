@@ -96,7 +96,9 @@ public final class LifecycleModule implements Closeable {
               new WeakReference<>(state.indicesByName()),
               new WeakReference<>(state.resources()),
               System.nanoTime(),
-              state.indicesByName().values().stream()
+              state
+                  .indexTable()
+                  .selectByOutline(outline -> policies.findProblem(outline) != null)
                   .map(policies::findProblem)
                   .filter(Objects::nonNull)
                   .findFirst()

@@ -162,8 +162,10 @@ class HistoryScaleBenchmark {
               shard
                   .getCommitBuilder()
                   .setManifestKey(
-                      "%d-%016x%016x%016x%016x"
+                      "%s/%s/%d-%016x%016x%016x%016x"
                           .formatted(
+                              transaction.getCluster().getUuid(),
+                              new ShardId(uuid, 0),
                               transaction.getPendingVersion(),
                               random.nextLong(),
                               random.nextLong(),
@@ -260,6 +262,16 @@ class HistoryScaleBenchmark {
     System.out.printf(
         "MEASURED a node's state of %d indices: %d MB, loaded in %d ms from %d kB%n",
         copy.indices().size(), heapBytes / 1_000_000, elapsedMillis, snapshot.size() / 1_000);
+    startNanos = System.nanoTime();
+    for (ShardId shardId : copy.shards().keySet()) {
+      assertThat(copy.shards().get(shardId) != null && copy.findIndex(shardId.indexUuid()) != null)
+          .isTrue();
+    }
+    elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    System.out.printf(
+        "MEASURED after a lookup of every entry, which took %d ms: %d MB%n",
+        elapsedMillis, (measureHeapBytes() - emptyBytes) / 1_000_000);
+    assertThat(copy.toSnapshot().equals(state.toSnapshot())).isTrue();
   }
 
   private static long measureHeapBytes() {

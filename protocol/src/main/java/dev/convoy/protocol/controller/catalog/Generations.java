@@ -64,8 +64,7 @@ public final class Generations {
             : findWindowUuids(transaction, transaction.getIndex(predecessors.getLast()));
     List<Long> window = new ArrayList<>();
     for (long uuid : predecessors) {
-      IndexInfo generation =
-          requireNonNull(transaction.getState().indexTable().findInAnyRole(uuid));
+      IndexInfo generation = requireNonNull(transaction.getState().indexTable().findOutline(uuid));
       // Generations of the first release that had left the window do not enter it again.
       boolean mustFinish = generation.hasRetryWindow() || inherited.contains(uuid);
       if (recent.contains(uuid) || (mustFinish && !RetryWindow.isFinished(generation))) {

@@ -54,8 +54,9 @@ public final class Upgrades {
    * so may hold what an earlier release stored wrongly.
    */
   public static List<String> listLegacyIndices(ClusterState state) {
-    return state.indicesByName().values().stream()
-        .filter(Upgrades::isLegacyIndex)
+    return state
+        .indexTable()
+        .selectByOutline(Upgrades::isLegacyIndex)
         .map(IndexInfo::getName)
         .sorted()
         .toList();
@@ -72,7 +73,7 @@ public final class Upgrades {
         new Announcement(request.getClusterUuid(), request.getSupportedFeatureLevel(), nowNanos));
   }
 
-  /** Returns what keeps the leader from raising the level to {@code level}. Scans all shards. */
+  /** Returns what keeps the leader from raising the level to {@code level}. */
   public synchronized List<String> listBlockers(ClusterState state, int level, long nowNanos) {
     List<String> blockers = new ArrayList<>();
     if (nowNanos - startNanos < ANNOUNCEMENT_TIMEOUT_NANOS) {
@@ -86,7 +87,7 @@ public final class Upgrades {
     Set<String> clusters = new TreeSet<>(state.cluster().getFailover().getGroupList());
     clusters.addAll(listAwaitedMembers(state.cluster()));
     Set<String> leaseHolders = new TreeSet<>();
-    state.shards().values().stream()
+    state.shardTable().getOutlineCounts().keySet().stream()
         .flatMap(shard -> shard.getLeasesList().stream())
         .map(RetentionLease::getClusterUuid)
         .forEach(leaseHolders::add);

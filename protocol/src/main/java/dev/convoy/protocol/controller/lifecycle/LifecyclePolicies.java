@@ -67,7 +67,9 @@ public final class LifecyclePolicies {
       return 0;
     }
     Set<String> pausedNames =
-        state.indicesByName().values().stream()
+        state
+            .indexTable()
+            .selectByOutline(IndexInfo::getTemplateUnverified)
             .filter(this::awaitsTemplate)
             .map(index -> getPolicyName(index.getSettingsMap()))
             .collect(Collectors.toSet());
@@ -178,8 +180,9 @@ public final class LifecyclePolicies {
   }
 
   Stream<IndexInfo> listIndices(String policyName) {
-    return state.indicesByName().values().stream()
-        .filter(
+    return state
+        .indexTable()
+        .selectByOutline(
             index ->
                 RetentionHolds.removeHold(getPolicyName(index.getSettingsMap()))
                     .equals(policyName));

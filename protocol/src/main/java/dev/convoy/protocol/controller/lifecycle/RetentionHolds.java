@@ -49,8 +49,9 @@ public final class RetentionHolds {
     SettingsChange change =
         SettingsChange.newBuilder().putUpdated(LIFECYCLE_NAME, policyName).build();
     List<IndexInfo> indices =
-        state.indicesByName().values().stream()
-            .filter(index -> heldName.equals(index.getSettingsMap().get(LIFECYCLE_NAME)))
+        state
+            .indexTable()
+            .selectByOutline(index -> heldName.equals(index.getSettingsMap().get(LIFECYCLE_NAME)))
             .filter(index -> !Following.isReadOnly(state.cluster(), index))
             .toList();
     indices.forEach(

@@ -126,7 +126,7 @@ public final class PendingDeletions {
             .orElse(getFirstOrigin(previous)));
     List<IndexInfo> generations =
         requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList().stream()
-            .map(uuid -> requireNonNull(state.indexTable().findInAnyRole(uuid)))
+            .map(uuid -> requireNonNull(state.indexTable().findOutline(uuid)))
             .toList();
     index.setStreamWasLocal(generations.stream().anyMatch(CatalogChanges::wasOutsideCatalog));
     if (previous.hasPendingDeletion()

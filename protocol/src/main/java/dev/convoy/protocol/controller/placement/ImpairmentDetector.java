@@ -324,8 +324,12 @@ public final class ImpairmentDetector {
   /** Starts an election, as for a dead node, wherever a majority can hold it without the node. */
   private static void replacePrimaries(Transaction transaction, String name) {
     Topology topology = transaction.getTopology();
-    for (ShardPlacement shard : transaction.getState().shards().values()) {
-      if (shard.getPrimary().equals(name) && shard.getRepairTerm() == 0) {
+    for (ShardPlacement shard :
+        transaction
+            .getState()
+            .shardTable()
+            .selectByOutline(outline -> outline.getPrimary().equals(name))) {
+      if (shard.getRepairTerm() == 0) {
         List<String> candidates =
             shard.getVotersList().stream().filter(topology::isUsable).toList();
         if (candidates.size() > shard.getVotersCount() / 2) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Registration, liveness, drain and removal of nodes. */
 public final class Nodes {
@@ -180,7 +181,7 @@ public final class Nodes {
       return;
     }
     Set<String> voters = new HashSet<>();
-    for (ShardPlacement shard : transaction.getState().shards().values()) {
+    for (ShardPlacement shard : transaction.getState().shardTable().getOutlineCounts().keySet()) {
       voters.addAll(shard.getVotersList());
       voters.addAll(shard.getOutgoingVotersList());
     }
@@ -198,20 +199,23 @@ public final class Nodes {
    */
   private static void replacePrimaries(Transaction transaction, String restartedNode) {
     Topology topology = transaction.getTopology();
-    for (ShardPlacement shard : transaction.getState().shards().values()) {
-      boolean restarted = shard.getPrimary().equals(restartedNode);
-      if (restarted || !topology.isAlive(shard.getPrimary())) {
-        List<String> candidates =
-            shard.getVotersList().stream()
-                .filter(node -> topology.isAlive(node) && !node.equals(shard.getPrimary()))
-                .toList();
-        if (restarted || !candidates.isEmpty()) {
-          String primary =
-              candidates.isEmpty()
-                  ? restartedNode
-                  : Allocator.selectSuccessor(transaction, shard, candidates);
-          transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), primary));
-        }
+    Predicate<ShardPlacement> hasRestarted = shard -> shard.getPrimary().equals(restartedNode);
+    for (ShardPlacement shard :
+        transaction
+            .getState()
+            .shardTable()
+            .selectByOutline(hasRestarted.or(shard -> !topology.isAlive(shard.getPrimary())))) {
+      boolean restarted = hasRestarted.test(shard);
+      List<String> candidates =
+          shard.getVotersList().stream()
+              .filter(node -> topology.isAlive(node) && !node.equals(shard.getPrimary()))
+              .toList();
+      if (restarted || !candidates.isEmpty()) {
+        String primary =
+            candidates.isEmpty()
+                ? restartedNode
+                : Allocator.selectSuccessor(transaction, shard, candidates);
+        transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), primary));
       }
     }
   }

@@ -1,5 +1,8 @@
 package dev.convoy.protocol.controller.placement;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.Streams;
@@ -100,6 +103,37 @@ final class PrimaryBalancer {
     return handoverCount > 0;
   }
 
+  /** Returns true only if {@link #balancePrimaries} would move no rolled-over shard. */
+  static boolean areRolledOverShardsBalanced(ClusterState state) {
+    Map<ShardPlacement, Integer> outlineCounts =
+        new HashMap<>(state.shardTable().getOutlineCounts());
+    // Only the outlines of frozen generations lack a key.
+    outlineCounts.keySet().removeIf(shard -> shard.hasKey() && !isRolledOver(state, shard));
+    Map<String, Integer> shardCounts = new HashMap<>();
+    outlineCounts.forEach(
+        (shard, count) -> shardCounts.merge(findMainPrimary(List.of(shard)), count, Integer::sum));
+    return outlineCounts.keySet().stream()
+        .noneMatch(
+            shard ->
+                shard.getVotersList().stream()
+                    .anyMatch(
+                        voter ->
+                            isImbalanced(
+                                shardCounts.getOrDefault(findMainPrimary(List.of(shard)), 0),
+                                shardCounts.getOrDefault(voter, 0))));
+  }
+
+  private static boolean isRolledOver(ClusterState state, ShardPlacement shard) {
+    IndexInfo index = requireNonNull(state.indices().get(shard.getKey().getIndexUuid()));
+    return ClusterState.isVisible(index)
+        && !index.getStream().isEmpty()
+        && !Streams.isWriteIndex(state, index);
+  }
+
+  private static boolean isImbalanced(int sourceCount, int targetCount) {
+    return sourceCount - targetCount > Math.max(1, sourceCount * TOLERATED_IMBALANCE);
+  }
+
   private void balanceSets(List<List<ShardPlacement>> sets, Predicate<String> isAvoided) {
     Map<String, Integer> setCounts = countSets(sets);
     Comparator<String> byPreference =
@@ -111,8 +145,7 @@ final class PrimaryBalancer {
       int sourceCount = setCounts.getOrDefault(source, 0);
       boolean isBetter =
           isAvoided.test(source) == isAvoided.test(target)
-              ? sourceCount - setCounts.getOrDefault(target, 0)
-                  > Math.max(1, sourceCount * TOLERATED_IMBALANCE)
+              ? isImbalanced(sourceCount, setCounts.getOrDefault(target, 0))
               : isAvoided.test(source);
       if (isBetter
           && handoverCount < MAX_HANDOVERS_PER_ROUND

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /**
  * Evens out bytes inside each zone, and primaries over each shard's voters. It runs after the set
@@ -76,7 +75,7 @@ public final class Rebalancer {
       plannedMoves.removeIf(move -> tryMove(transaction, move));
     }
     if (isAnyCopyMoving(transaction)
-        || new PrimaryBalancer(transaction).balancePrimaries(listShardsByStream(transaction))) {
+        || new PrimaryBalancer(transaction).balancePrimaries(listShardsToBalance(transaction))) {
       transaction.getRepairQueue().requestRebalance();
     } else {
       sources.clear();
@@ -93,34 +92,47 @@ public final class Rebalancer {
   }
 
   private static boolean isAnyCopyMoving(Transaction transaction) {
-    return transaction.getState().shards().values().stream()
+    return transaction.getState().shardTable().getOutlineCounts().keySet().stream()
         .anyMatch(
             shard ->
                 isMoving(shard)
                     && transaction.getTopology().hasLiveMajority(shard.getVotersList()));
   }
 
+  /** Omits the generations of streams if their primaries are balanced, which is cheap to see. */
+  private static List<ShardPlacement> listShardsToBalance(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    return listShardsByStream(
+        transaction,
+        PrimaryBalancer.areRolledOverShardsBalanced(state)
+            ? state.unfrozenIndices().values().stream()
+                .filter(index -> index.getStream().isEmpty() && ClusterState.isVisible(index))
+                .sorted(Comparator.comparing(IndexInfo::getName))
+                .toList()
+            : state.indicesByName().values());
+  }
+
   /**
    * In this order a stream's generations are adjacent, so they move to the same node. The shards of
    * one index, and streams with similar names, are scattered, because they tend to be equally busy.
    */
-  private static List<ShardPlacement> listShardsByStream(Transaction transaction) {
-    return transaction.getState().indicesByName().values().stream()
+  private static List<ShardPlacement> listShardsByStream(
+      Transaction transaction, Collection<IndexInfo> indicesByName) {
+    return indicesByName.stream()
         .flatMap(
             index ->
-                IntStream.range(0, index.getShardCount())
-                    .mapToObj(shard -> new ShardId(index.getUuid(), shard)))
-        .map(shardId -> Map.entry(computeMoveRank(transaction, shardId), shardId))
+                transaction.listShards(index).stream()
+                    .map(
+                        shard ->
+                            Map.entry(computeMoveRank(index, shard.getKey().getShard()), shard)))
         .sorted(Map.Entry.comparingByKey())
-        .map(entry -> transaction.getShard(entry.getValue()))
+        .map(Map.Entry::getValue)
         .toList();
   }
 
-  private static int computeMoveRank(Transaction transaction, ShardId shardId) {
-    IndexInfo index = transaction.getIndex(shardId.indexUuid());
+  private static int computeMoveRank(IndexInfo index, int shard) {
     String name = ClusterState.getAccessName(index);
-    return new SplittableRandom(((long) name.hashCode() << Integer.SIZE) + shardId.shard())
-        .nextInt();
+    return new SplittableRandom(((long) name.hashCode() << Integer.SIZE) + shard).nextInt();
   }
 
   private void planMoves(Transaction transaction) {
@@ -129,24 +141,13 @@ public final class Rebalancer {
       return;
     }
     Collection<List<ShardPlacement>> sets = ReplicaSets.listShardsBySet(transaction).values();
-    List<List<ShardPlacement>> units = new ArrayList<>();
-    for (ShardPlacement shard : listShardsByStream(transaction)) {
-      if (!Streams.isWriteIndex(
-          transaction.getState(), transaction.getIndex(shard.getKey().getIndexUuid()))) {
-        units.add(List.of(shard));
-      }
-    }
-    units.addAll(sets);
     double growth = transaction.getSamples().getWriteLoad(transaction).getDataGrowth();
     for (List<String> zone : transaction.getTopology().listZones()) {
       // With more nodes than replica sets, some nodes get their share only as the data grows.
       double nodesPerSet =
           (double) zone.size() / Math.max(PlacementGroups.GROUP_COUNT, sets.size());
       planMoves(
-          transaction,
-          zone,
-          units,
-          new DiskShares(transaction, Math.clamp(nodesPerSet, 1, growth)));
+          transaction, zone, sets, new DiskShares(transaction, Math.clamp(nodesPerSet, 1, growth)));
     }
   }
 
@@ -154,7 +155,7 @@ public final class Rebalancer {
   private void planMoves(
       Transaction transaction,
       List<String> zone,
-      List<List<ShardPlacement>> units,
+      Collection<List<ShardPlacement>> sets,
       DiskShares shares) {
     Topology topology = transaction.getTopology();
     ShardCounts counts = transaction.getCounts();
@@ -180,7 +181,7 @@ public final class Rebalancer {
     if (transfersBySource.isEmpty()) {
       return;
     }
-    for (List<ShardPlacement> unit : units) {
+    for (List<ShardPlacement> unit : listUnits(transaction, sets)) {
       for (String source : unit.getFirst().getVotersList()) {
         Transfer transfer = transfersBySource.get(source);
         if (transfer == null || transfer.remainingCopies() <= 0) {
@@ -204,6 +205,20 @@ public final class Rebalancer {
         }
       }
     }
+  }
+
+  /** Returns the groups of shards that move together, with the replica {@code sets} last. */
+  private static List<List<ShardPlacement>> listUnits(
+      Transaction transaction, Collection<List<ShardPlacement>> sets) {
+    ClusterState state = transaction.getState();
+    List<IndexInfo> indices =
+        state.indicesByName().values().stream()
+            .filter(index -> !Streams.isWriteIndex(state, index))
+            .toList();
+    List<List<ShardPlacement>> units = new ArrayList<>();
+    listShardsByStream(transaction, indices).forEach(shard -> units.add(List.of(shard)));
+    units.addAll(sets);
+    return units;
   }
 
   /** Returns false if {@code move} has to wait, and true if it has started or is obsolete. */
@@ -242,16 +257,14 @@ public final class Rebalancer {
 
   /** A new Raft leader has no samples, and would take shards that hold data for empty. */
   private static boolean areSizesKnown(Transaction transaction) {
-    Collection<ShardPlacement> shards = transaction.getState().shards().values();
+    Map<ShardId, ShardPlacement> shards = transaction.getState().shardTable().getOutlines();
     long unmeasuredCount =
-        shards.stream()
-            .filter(shard -> !transaction.getSamples().getSample(shard.getKey()).hasKey())
+        shards.entrySet().stream()
+            .filter(shard -> !transaction.getSamples().getSample(shard.getKey().toKey()).hasKey())
             .filter(
                 shard ->
-                    shard.hasCommit()
-                        || transaction
-                                .getIndex(shard.getKey().getIndexUuid())
-                                .getExpectedWriteRate()
+                    shard.getValue().hasCommit()
+                        || transaction.getIndex(shard.getKey().indexUuid()).getExpectedWriteRate()
                             > 0)
             .count();
     return (double) unmeasuredCount <= MAX_UNMEASURED_FRACTION * shards.size();

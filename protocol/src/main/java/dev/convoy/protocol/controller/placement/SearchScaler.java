@@ -137,7 +137,11 @@ public final class SearchScaler {
     long nowMillis = transaction.getRunningMillis();
     Map<Replica, Long> previousMillis = neededAtMillis;
     neededAtMillis = new HashMap<>();
-    for (ShardPlacement shard : transaction.getState().shards().values()) {
+    for (ShardPlacement shard :
+        transaction
+            .getState()
+            .shardTable()
+            .selectByOutline(outline -> outline.getAutomaticReplicasCount() > 0)) {
       String removed = "";
       for (String node : shard.getAutomaticReplicasList()) {
         var replica = new Replica(ShardId.fromKey(shard.getKey()), node);

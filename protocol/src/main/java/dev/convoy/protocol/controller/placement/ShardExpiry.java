@@ -22,7 +22,14 @@ public final class ShardExpiry {
   private final DeadlineQueue<ShardId> deadlines = new DeadlineQueue<>();
 
   public ShardExpiry(ClusterState state) {
-    state.shards().keySet().forEach(shardId -> updateDeadline(state, shardId));
+    state
+        .shardTable()
+        .selectByOutline(
+            shard ->
+                shard.getCommitPinsCount() > 0
+                    || shard.getLeasesList().stream()
+                        .anyMatch(lease -> lease.getIdleSinceMillis() != 0))
+        .forEach(shard -> updateDeadline(state, ShardId.fromKey(shard.getKey())));
   }
 
   /** Call it with every delta and the state after it. */

@@ -1,5 +1,8 @@
 package dev.convoy.protocol.controller.placement;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
@@ -30,11 +33,18 @@ public final class ShardReconciler {
   public static void reconcilePending(Transaction transaction) {
     RepairQueue queue = transaction.getRepairQueue();
     if (queue.takeScanRequest()) {
-      for (ShardPlacement shard : transaction.getState().shards().values()) {
-        if (!isSettled(transaction, shard)) {
-          queue.add(shard.getKey());
-        }
-      }
+      ClusterState state = transaction.getState();
+      state
+          .shardTable()
+          .getOutlines()
+          .forEach(
+              (shardId, shard) -> {
+                IndexInfo index =
+                    requireNonNull(state.indexTable().findOutline(shardId.indexUuid()));
+                if (!isSettled(transaction.getTopology(), index, shard)) {
+                  queue.add(shardId.toKey());
+                }
+              });
     }
     int handoverCount = 0;
     for (ShardId shardId : queue.takeShards(MAX_SHARDS_PER_TICK)) {
@@ -115,9 +125,8 @@ public final class ShardReconciler {
     }
   }
 
-  private static boolean isSettled(Transaction transaction, ShardPlacement shard) {
-    Topology topology = transaction.getTopology();
-    IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+  /** {@code index} and {@code shard} are outlines. */
+  private static boolean isSettled(Topology topology, IndexInfo index, ShardPlacement shard) {
     return shard.getVotersCount() == topology.getDesiredVoterCount(index)
         && shard.getLearnersCount() == 0
         && topology.keepsPrimary(shard.getPrimary(), index)

@@ -75,7 +75,7 @@ public final class Transaction {
     this.mappingMerger = new CachingMappingMerger(mappingMerger);
     this.random = random;
     this.topology = new Topology(state.nodes().values());
-    state.shards().values().forEach(shard -> counts.add(shard, 1));
+    state.shardTable().getOutlineCounts().forEach(counts::add);
   }
 
   public ClusterState getState() {
