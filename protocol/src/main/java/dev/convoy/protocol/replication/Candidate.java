@@ -76,9 +76,8 @@ final class Candidate implements CopyRole {
         && !Quorum.isUnanimous(placement, voter -> votes.containsKey(voter) || !isAlive(voter))) {
       return false;
     }
-    // Nothing precedes the first term, and its primary has not restarted.
     Election.Outcome outcome =
-        placement.getTerm() == 1
+        isNewShard()
             ? new Election.Winner(node.nodeName)
             : Election.countVotes(
                 placement,
@@ -110,7 +109,8 @@ final class Candidate implements CopyRole {
     if (quarantineIfCompactedCopyIsAhead()) {
       return false;
     }
-    if (placement.getTerm() > 1) {
+    // The recorded log has lost nothing, and its term reuses no sequence number.
+    if (!isNewShard() && !copy.freeze.hasFrozenLog()) {
       requestIncarnationIfNeeded(votes);
       if (incarnationRequest != null) {
         return false;
@@ -169,7 +169,7 @@ final class Candidate implements CopyRole {
     }
     return node.hasMissedBoot
         && copy.summarizeLog().abstaining()
-        && placement.getTerm() > 1
+        && !isNewShard()
         && !copy.getIndex().hasFollow()
         && !Election.hasReliableMajority(placement, votes);
   }
@@ -239,6 +239,10 @@ final class Candidate implements CopyRole {
       // repetition.
       reportDue |= formerLog != null || !isAlive(formerPrimary);
     }
+  }
+
+  private boolean isNewShard() {
+    return Election.isNewShard(copy.getPlacement(), copy.getIndex());
   }
 
   /** The first release records none. */

@@ -39,6 +39,10 @@ final class CopyFreeze {
         && matchesRecord();
   }
 
+  boolean hasFrozenLog() {
+    return FrozenLogs.isFrozen(copy.getIndex()) && matchesRecord();
+  }
+
   /**
    * Returns whether a follower's election can lose nothing with this log, whatever the votes are.
    */

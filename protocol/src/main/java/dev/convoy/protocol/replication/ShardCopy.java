@@ -392,6 +392,7 @@ final class ShardCopy {
     boolean isPrimary = placement.getPrimary().equals(node.nodeName);
     if (role == CopyRole.Passive.UNASSIGNED
         && intake.isAbstaining()
+        && !freeze.hasFrozenLog()
         && Quorum.isVoter(placement, node.nodeName)) {
       emitEvent(
           ReplicationEvent.Type.ABSTENTION,

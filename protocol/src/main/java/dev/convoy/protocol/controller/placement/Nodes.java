@@ -53,10 +53,11 @@ public final class Nodes {
             .setAlive(true)
             .setDraining(previous.getDraining())
             .build());
-    replacePrimaries(transaction, name);
+    boolean isDiskCurrent = request.getPreviousSessionId() == previous.getSessionId();
+    replacePrimaries(transaction, name, isDiskCurrent);
     return CommandResult.newBuilder()
         .setSessionId(sessionId)
-        .setDiskIsCurrent(request.getPreviousSessionId() == previous.getSessionId())
+        .setDiskIsCurrent(isDiskCurrent)
         .build();
   }
 
@@ -130,7 +131,7 @@ public final class Nodes {
               .setRevivalCount(node.getRevivalCount() + (alive ? 1 : 0))
               .setDeadSinceMillis(alive ? 0 : transaction.getRunningMillis())
               .build());
-      replacePrimaries(transaction, "");
+      replacePrimaries(transaction, "", false);
     }
   }
 
@@ -196,8 +197,12 @@ public final class Nodes {
   /**
    * Starts a term on every shard whose primary is {@code restartedNode}, or is dead while another
    * voter lives. A restarted node may have lost its log's tail, so other voters are preferred.
+   *
+   * @param keepsFrozenTerms whether that node continues its terms of frozen shards. It can lead one
+   *     only with the recorded log, and can append to none, so it cannot contradict its last boot.
    */
-  private static void replacePrimaries(Transaction transaction, String restartedNode) {
+  private static void replacePrimaries(
+      Transaction transaction, String restartedNode, boolean keepsFrozenTerms) {
     Topology topology = transaction.getTopology();
     Predicate<ShardPlacement> hasRestarted = shard -> shard.getPrimary().equals(restartedNode);
     for (ShardPlacement shard :
@@ -206,6 +211,11 @@ public final class Nodes {
             .shardTable()
             .selectByOutline(hasRestarted.or(shard -> !topology.isAlive(shard.getPrimary())))) {
       boolean restarted = hasRestarted.test(shard);
+      if (restarted
+          && keepsFrozenTerms
+          && transaction.getState().indexTable().isFrozen(shard.getKey().getIndexUuid())) {
+        continue;
+      }
       List<String> candidates =
           shard.getVotersList().stream()
               .filter(node -> topology.isAlive(node) && !node.equals(shard.getPrimary()))

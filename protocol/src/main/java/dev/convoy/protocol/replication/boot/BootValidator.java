@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.DiskPosition;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataPosition;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.leadership.Boots;
@@ -14,6 +15,7 @@ import dev.convoy.protocol.replication.CopyFailure;
 import dev.convoy.protocol.replication.CopyFailurePolicy;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.ReplicationNode;
+import dev.convoy.protocol.replication.log.Election;
 import dev.convoy.protocol.replication.log.LostLog;
 import dev.convoy.protocol.replication.log.Quorum;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
@@ -234,13 +236,13 @@ public final class BootValidator {
   /** Returns whether a boot that the disk has missed may have helped to commit to the shard. */
   private boolean isOutdatedVoter(ShardId shardId, ShardPlacement placement) {
     String nodeName = bootRecord.nodeName();
-    // The registration has ended the terms of this node's earlier primaries.
-    boolean isNewShard = placement.getTerm() == 1 && placement.getPrimary().equals(nodeName);
+    IndexInfo index = requireNonNull(state.indices().get(shardId.indexUuid()));
+    boolean isNewShard =
+        Election.isNewShard(placement, index) && placement.getPrimary().equals(nodeName);
     return isDiskOutdated()
         && !isNewShard
         && Quorum.isVoter(placement, nodeName)
-        && !CopyFailurePolicy.hasUpstream(
-            placement, requireNonNull(state.indices().get(shardId.indexUuid())));
+        && !CopyFailurePolicy.hasUpstream(placement, index);
   }
 
   /** Only the clean shutdown of the node's latest boot proves that a log is whole. */

@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication.log;
 
+import dev.convoy.model.freeze.FrozenLogs;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,14 @@ public final class Election {
     TOO_FEW_VOTES,
     /** Every voter has answered, and the best log may lack committed operations. */
     POSSIBLE_LOSS
+  }
+
+  /**
+   * Returns whether nothing precedes the primary's current boot, so that it needs no votes. A
+   * restart ends the first term, unless the index is frozen.
+   */
+  public static boolean isNewShard(ShardPlacement placement, IndexInfo index) {
+    return placement.getTerm() == 1 && !FrozenLogs.isFrozen(index);
   }
 
   /**

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.Epochs;
 import dev.convoy.model.freeze.FrozenLogs;
+import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LogEnd;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.UnfreezeReason;
@@ -20,6 +23,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FreezesTest {
   private static final LogEnd LOG = LogEnd.newBuilder().setEnd(7).setDigest(42).build();
@@ -89,6 +94,24 @@ class FreezesTest {
         .hasSize(7);
     assertThat(east.getShard(oldest)).isSameAs(eastShard);
     assertThat(home.getShard(oldest)).isSameAs(homeShard);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartOnTheCurrentDiskKeepsTheTermOfAFrozenShard(boolean isDiskCurrent) {
+    ShardPlacement before = home.getShard(oldest);
+    NodeInfo node = home.getState().nodes().get(before.getPrimary());
+
+    home.execute(
+        Command.newBuilder()
+            .setRegisterNode(
+                RegisterNode.newBuilder()
+                    .setNode(node)
+                    .setPreviousSessionId(isDiskCurrent ? node.getSessionId() : 0)));
+
+    assertThat(home.getShard(oldest).equals(before)).isEqualTo(isDiskCurrent);
+    assertThat(home.getState().listUnfrozenShards())
+        .noneMatch(shard -> shard.getPrimary().equals(node.getName()));
   }
 
   @Test
