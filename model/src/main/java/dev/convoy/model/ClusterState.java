@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -72,6 +73,11 @@ public record ClusterState(
    */
   public SortedMap<Long, IndexInfo> unfrozenIndices() {
     return indexTable.getUnfrozen();
+  }
+
+  /** Returns those of the indices {@code uuids} that are in {@link #unfrozenIndices}, in order. */
+  public List<IndexInfo> listUnfrozenIndices(List<Long> uuids) {
+    return uuids.stream().map(unfrozenIndices()::get).filter(Objects::nonNull).toList();
   }
 
   /** Returns every placement. A scan of many should use the outlines of {@link #shardTable}. */

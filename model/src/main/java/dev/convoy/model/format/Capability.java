@@ -56,6 +56,9 @@ public enum Capability {
   /** A member of a failover group ends its wait after a boot once the others know of no rival. */
   SHORT_BOOT_WAIT(FeatureLevel.CAPABILITIES),
 
+  /** Tail recovery raises the write index's {@code check_round} instead of rolling it over. */
+  CHECK_ROUNDS(FeatureLevel.CAPABILITIES),
+
   /** Generations have {@code may_have_replayed_ids}, and lifetimes a replayed source. */
   LATE_TAILS(FeatureLevel.CAPABILITIES),
   ;

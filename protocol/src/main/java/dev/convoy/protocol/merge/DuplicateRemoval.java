@@ -9,6 +9,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.TimeRanges;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.IdPage;
@@ -256,7 +257,7 @@ final class DuplicateRemoval {
           next.run();
         };
     ClusterState state = host.getState();
-    if (FeatureLevel.CAPABILITIES.isActive(state.cluster())) {
+    if (Capability.CHECK_ROUNDS.isActive(state.cluster())) {
       host.submitCommand(
           Command.newBuilder().setFenceCreates(task.getIndex(state).getStream()).build(),
           recordFence);

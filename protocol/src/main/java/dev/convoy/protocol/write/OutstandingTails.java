@@ -119,15 +119,13 @@ public final class OutstandingTails {
     if (stream == null || !Leadership.isLeader(cluster)) {
       return false;
     }
-    for (long uuid : stream.getIndexUuidsList()) {
-      IndexInfo generation = state.unfrozenIndices().get(uuid);
-      if (generation == null
-          || !(generation.getMayHaveDuplicates() || generation.getIncomplete())) {
+    for (IndexInfo generation : state.listUnfrozenIndices(stream.getIndexUuidsList())) {
+      if (!generation.getMayHaveDuplicates() && !generation.getIncomplete()) {
         continue;
       }
       for (int shard = 0; shard < generation.getShardCount(); shard++) {
         for (RemoteShard source :
-            requireNonNull(state.shards().get(new ShardId(uuid, shard))).getTailSourcesList()) {
+            requireNonNull(state.shards().get(new ShardId(generation.getUuid(), shard))).getTailSourcesList()) {
           if (isSelected.test(generation, source) && isAwaited(cluster, generation, source)) {
             return true;
           }
@@ -147,8 +145,7 @@ public final class OutstandingTails {
     return stream != null
         && (Completeness.mayLackWrites(cluster)
             || cluster.getFailover().getUnadoptedClustersCount() > 0
-            || stream.getIndexUuidsList().stream()
-                .flatMap(uuid -> Stream.ofNullable(state.unfrozenIndices().get(uuid)))
+            || state.listUnfrozenIndices(stream.getIndexUuidsList()).stream()
                 .anyMatch(other -> other.getMayHaveDuplicates() || other.getIncomplete()));
   }
 

@@ -64,10 +64,13 @@ public final class Generations {
             : findWindowUuids(transaction, transaction.getIndex(predecessors.getLast()));
     List<Long> window = new ArrayList<>();
     for (long uuid : predecessors) {
-      IndexInfo generation = requireNonNull(transaction.getState().indexTable().findOutline(uuid));
+      // A frozen generation is finished.
+      IndexInfo generation = transaction.getState().unfrozenIndices().get(uuid);
       // Generations of the first release that had left the window do not enter it again.
-      boolean mustFinish = generation.hasRetryWindow() || inherited.contains(uuid);
-      if (recent.contains(uuid) || (mustFinish && !RetryWindow.isFinished(generation))) {
+      if (recent.contains(uuid)
+          || (generation != null
+              && (generation.hasRetryWindow() || inherited.contains(uuid))
+              && !RetryWindow.isFinished(generation))) {
         window.add(uuid);
       }
     }

@@ -124,12 +124,13 @@ public final class PendingDeletions {
         findTombstone(state, previous)
             .filter(_ -> !previous.hasPendingDeletion())
             .orElse(getFirstOrigin(previous)));
-    List<IndexInfo> generations =
-        requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList().stream()
-            .map(uuid -> requireNonNull(state.indexTable().findOutline(uuid)))
-            .toList();
+    List<Long> uuids =
+        requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList();
+    // A frozen generation was never outside the catalog, and has no pending deletion.
+    List<IndexInfo> generations = state.listUnfrozenIndices(uuids);
     index.setStreamWasLocal(generations.stream().anyMatch(CatalogChanges::wasOutsideCatalog));
     if (previous.hasPendingDeletion()
+        && generations.size() == uuids.size()
         && generations.stream().allMatch(IndexInfo::hasPendingDeletion)) {
       index.setPendingDeletion(previous.getPendingDeletion().toBuilder().clearCheckedShards());
     }
