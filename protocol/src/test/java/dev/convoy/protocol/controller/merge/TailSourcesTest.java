@@ -109,13 +109,30 @@ class TailSourcesTest {
     assertThat(isTokenDelayed(true)).isFalse();
   }
 
+  @Test
+  void fenceOfARemovalChangesTheWatchOfAReadInEveryRegion() {
+    west.adopt(home);
+    home.mirror(west);
+    RemovalWatch onLeader = createWatch(west.getState(), true);
+    RemovalWatch onFollower = createWatch(home.getState(), true);
+
+    west.execute(Command.newBuilder().setFenceCreates("events-0"));
+    home.mirror(west);
+
+    assertThat(createWatch(west.getState(), true)).isNotEqualTo(onLeader);
+    assertThat(createWatch(home.getState(), true)).isNotEqualTo(onFollower);
+  }
+
   private ShardReport.Builder createHomeReport() {
     return ShardReport.newBuilder()
         .setReportRound(MemberReports.getRound(west.getState().cluster(), "home"));
   }
 
   private boolean isTokenDelayed(boolean hasUnmergedDeletes) {
-    ClusterState state = west.getState();
+    return createWatch(west.getState(), hasUnmergedDeletes).isRemovalPending();
+  }
+
+  private RemovalWatch createWatch(ClusterState state, boolean hasUnmergedDeletes) {
     var token = new CheckpointToken.Builder(state.cluster().getEpoch());
     token.addShard(
         ShardId.fromKey(west.getShard(INDEX).getKey()), Branch.of(state.cluster(), 0), 1);
@@ -123,7 +140,7 @@ class TailSourcesTest {
       token.markUnmergedDeletes();
     }
     var checkpoint = new MinCheckpoint(CheckpointToken.parse(token.build().toString()));
-    return RemovalWatch.create(state, checkpoint).isRemovalPending();
+    return RemovalWatch.create(state, checkpoint);
   }
 
   private long getRound() {
