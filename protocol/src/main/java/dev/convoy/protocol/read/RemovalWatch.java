@@ -1,25 +1,24 @@
 package dev.convoy.protocol.read;
 
-import dev.convoy.model.RetryWindow;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.RetryWindow;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.leadership.Completeness;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * What one catalog shows of the removal of duplicates in the streams of a token.
  *
  * <p>A read takes its snapshots at different times, so one can precede an event's remaining copy
- * while another follows the removal of the token's copy. The leader fences the stream's creates, or flags
- * it, before each removal. A read therefore has one of the copies if it is fresh as of a time from
- * which this value stays equal until after its last snapshot, with no removal pending.
+ * while another follows the removal of the token's copy. The leader fences the stream's creates, or
+ * flags it, before each removal. A read therefore has one of the copies if it is fresh as of a time
+ * from which this value stays equal until after its last snapshot, with no removal pending.
  *
  * <p>A removal is pending from the start of the import. Such a read therefore also has no imported
  * copy of an event that the token's write deleted.

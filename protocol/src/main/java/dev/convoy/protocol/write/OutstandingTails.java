@@ -19,7 +19,6 @@ import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 
 /**
  * Tells whether writes that a former leader acknowledged may yet be merged, so that a write whose
@@ -125,7 +124,8 @@ public final class OutstandingTails {
       }
       for (int shard = 0; shard < generation.getShardCount(); shard++) {
         for (RemoteShard source :
-            requireNonNull(state.shards().get(new ShardId(generation.getUuid(), shard))).getTailSourcesList()) {
+            requireNonNull(state.shards().get(new ShardId(generation.getUuid(), shard)))
+                .getTailSourcesList()) {
           if (isSelected.test(generation, source) && isAwaited(cluster, generation, source)) {
             return true;
           }

@@ -80,7 +80,7 @@ class HistoryScaleBenchmark {
   void measureHistory(int generationCount, boolean freezes) throws IOException {
     REGIONS.forEach(name -> regions.put(name, new Region(name)));
     Region home = regions.get("home");
-    createHistory(home, generationCount);
+    createHistory(home, generationCount, freezes);
     regions.values().stream().skip(1).forEach(region -> region.follow(home));
     runUntilQuiet();
     if (freezes) {
@@ -124,7 +124,7 @@ class HistoryScaleBenchmark {
   }
 
   /** Gives each generation what a sealed one has: time ranges, a stored commit and two leases. */
-  private void createHistory(Region home, int generationCount) throws IOException {
+  private void createHistory(Region home, int generationCount, boolean freezes) throws IOException {
     home.execute(
         Command.newBuilder()
             .setPutResource(
@@ -192,6 +192,10 @@ class HistoryScaleBenchmark {
             });
       }
       home.run(() -> {});
+      if (freezes) {
+        home.run(() -> home.controller.tick(nowMillis));
+        home.confirmLogs();
+      }
     }
   }
 
