@@ -174,7 +174,7 @@ public record ClusterState(
         .apply(MetadataDelta.newBuilder().addAllRemovedIndices(removedUuids).build());
   }
 
-  private List<ShardPlacement> listShards(Collection<IndexInfo> selected) {
+  public List<ShardPlacement> listShards(Collection<IndexInfo> selected) {
     List<ShardPlacement> placements = new ArrayList<>();
     for (IndexInfo index : selected) {
       for (int shard = 0; shard < index.getShardCount(); shard++) {

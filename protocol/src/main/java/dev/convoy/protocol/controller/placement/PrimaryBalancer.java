@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller.placement;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.Streams;
@@ -13,10 +14,13 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Requests the handovers that give each replica set one primary, on a strong node, and each node
@@ -52,7 +56,7 @@ final class PrimaryBalancer {
 
   /**
    * Moves the primary of each loaded set to a much stronger backup. That node must lead fewer sets,
-   * or {@link #balancePrimaries} would move it back. See journal/primary-selection.md.
+   * or {@link #balanceWritePrimaries} would move it back. See journal/primary-selection.md.
    */
   void replaceWeakPrimaries() {
     NodeLoads nodeLoads = transaction.getSamples().getNodeLoads();
@@ -84,27 +88,25 @@ final class PrimaryBalancer {
         });
   }
 
-  /**
-   * Balances the shards that take writes apart from the others, which cost a primary little.
-   * Returns whether it requested a handover.
-   */
-  boolean balancePrimaries(List<ShardPlacement> shards) {
-    List<List<ShardPlacement>> writable =
-        new ArrayList<>(ReplicaSets.listShardsBySet(transaction).values());
-    List<List<ShardPlacement>> rolledOver = new ArrayList<>();
-    for (ShardPlacement shard : shards) {
-      IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
-      if (!Streams.isWriteIndex(transaction.getState(), index)) {
-        (index.getStream().isEmpty() ? writable : rolledOver).add(List.of(shard));
-      }
-    }
-    balanceSets(writable, topology::isBusyController);
-    balanceSets(rolledOver, _ -> false);
+  boolean hasRequestedHandover() {
     return handoverCount > 0;
   }
 
-  /** Returns true only if {@link #balancePrimaries} would move no rolled-over shard. */
-  static boolean areRolledOverShardsBalanced(ClusterState state) {
+  /** Balances the replica sets and {@code plainShards}. Other shards cost a primary little. */
+  void balanceWritePrimaries(List<ShardPlacement> plainShards) {
+    List<List<ShardPlacement>> sets =
+        new ArrayList<>(ReplicaSets.listShardsBySet(transaction).values());
+    plainShards.forEach(shard -> sets.add(List.of(shard)));
+    balanceSets(sets.stream(), countSets(sets), topology::isBusyController);
+  }
+
+  /**
+   * Visits no shard if the outlines show a balance.
+   *
+   * @param sortShards returns the placements of some shards, in the order in which they should move
+   */
+  void balanceRolledOverPrimaries(Function<Stream<ShardId>, Stream<ShardPlacement>> sortShards) {
+    ClusterState state = transaction.getState();
     Map<ShardPlacement, Integer> outlineCounts =
         new HashMap<>(state.shardTable().getOutlineCounts());
     // Only the outlines of frozen generations lack a key.
@@ -112,15 +114,21 @@ final class PrimaryBalancer {
     Map<String, Integer> shardCounts = new HashMap<>();
     outlineCounts.forEach(
         (shard, count) -> shardCounts.merge(findMainPrimary(List.of(shard)), count, Integer::sum));
-    return outlineCounts.keySet().stream()
-        .noneMatch(
-            shard ->
-                shard.getVotersList().stream()
-                    .anyMatch(
-                        voter ->
-                            isImbalanced(
-                                shardCounts.getOrDefault(findMainPrimary(List.of(shard)), 0),
-                                shardCounts.getOrDefault(voter, 0))));
+    outlineCounts.keySet().removeIf(shard -> !hasLessLoadedVoter(shard, shardCounts));
+    if (!outlineCounts.isEmpty()) {
+      Stream<ShardId> shardIds =
+          state.shardTable().getOutlines().entrySet().stream()
+              .filter(shard -> outlineCounts.containsKey(shard.getValue()))
+              .map(Map.Entry::getKey);
+      balanceSets(sortShards.apply(shardIds).map(List::of), shardCounts, _ -> false);
+    }
+  }
+
+  private static boolean hasLessLoadedVoter(ShardPlacement shard, Map<String, Integer> counts) {
+    int primaryCount = counts.getOrDefault(shard.getPrimary(), 0);
+    return shard.getPreferredPrimary().isEmpty()
+        && shard.getVotersList().stream()
+            .anyMatch(voter -> isImbalanced(primaryCount, counts.getOrDefault(voter, 0)));
   }
 
   private static boolean isRolledOver(ClusterState state, ShardPlacement shard) {
@@ -134,12 +142,16 @@ final class PrimaryBalancer {
     return sourceCount - targetCount > Math.max(1, sourceCount * TOLERATED_IMBALANCE);
   }
 
-  private void balanceSets(List<List<ShardPlacement>> sets, Predicate<String> isAvoided) {
-    Map<String, Integer> setCounts = countSets(sets);
+  private void balanceSets(
+      Stream<List<ShardPlacement>> sets,
+      Map<String, Integer> setCounts,
+      Predicate<String> isAvoided) {
     Comparator<String> byPreference =
         Comparator.comparing(isAvoided::test)
             .thenComparingInt(node -> setCounts.getOrDefault(node, 0));
-    for (List<ShardPlacement> shards : sets) {
+    for (Iterator<List<ShardPlacement>> remaining = sets.iterator();
+        handoverCount < MAX_HANDOVERS_PER_ROUND && remaining.hasNext(); ) {
+      List<ShardPlacement> shards = remaining.next();
       String source = findMainPrimary(shards);
       String target = listCommonVoters(shards).stream().min(byPreference).orElse(source);
       int sourceCount = setCounts.getOrDefault(source, 0);
@@ -148,7 +160,6 @@ final class PrimaryBalancer {
               ? isImbalanced(sourceCount, setCounts.getOrDefault(target, 0))
               : isAvoided.test(source);
       if (isBetter
-          && handoverCount < MAX_HANDOVERS_PER_ROUND
           && shards.stream()
               .allMatch(
                   shard -> topology.isStable(shard) && shard.getPreferredPrimary().isEmpty())) {

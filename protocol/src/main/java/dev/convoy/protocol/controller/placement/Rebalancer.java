@@ -1,5 +1,7 @@
 package dev.convoy.protocol.controller.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
@@ -19,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Evens out bytes inside each zone, and primaries over each shard's voters. It runs after the set
@@ -64,7 +68,7 @@ public final class Rebalancer {
       return;
     }
     if (shouldYield(transaction)) {
-      var _ = new PrimaryBalancer(transaction).balancePrimaries(List.of());
+      new PrimaryBalancer(transaction).balanceWritePrimaries(List.of());
       transaction.getRepairQueue().requestRebalance();
       return;
     }
@@ -74,8 +78,7 @@ public final class Rebalancer {
       }
       plannedMoves.removeIf(move -> tryMove(transaction, move));
     }
-    if (isAnyCopyMoving(transaction)
-        || new PrimaryBalancer(transaction).balancePrimaries(listShardsToBalance(transaction))) {
+    if (isAnyCopyMoving(transaction) || balanceAllPrimaries(transaction)) {
       transaction.getRepairQueue().requestRebalance();
     } else {
       sources.clear();
@@ -99,40 +102,41 @@ public final class Rebalancer {
                     && transaction.getTopology().hasLiveMajority(shard.getVotersList()));
   }
 
-  /** Omits the generations of streams if their primaries are balanced, which is cheap to see. */
-  private static List<ShardPlacement> listShardsToBalance(Transaction transaction) {
+  /** Returns whether it requested a handover. */
+  private static boolean balanceAllPrimaries(Transaction transaction) {
     ClusterState state = transaction.getState();
-    return listShardsByStream(
-        transaction,
-        PrimaryBalancer.areRolledOverShardsBalanced(state)
-            ? state.unfrozenIndices().values().stream()
-                .filter(index -> index.getStream().isEmpty() && ClusterState.isVisible(index))
-                .sorted(Comparator.comparing(IndexInfo::getName))
-                .toList()
-            : state.indicesByName().values());
+    List<IndexInfo> plainIndices =
+        state.unfrozenIndices().values().stream()
+            .filter(index -> index.getStream().isEmpty() && ClusterState.isVisible(index))
+            .toList();
+    var balancer = new PrimaryBalancer(transaction);
+    balancer.balanceWritePrimaries(
+        streamByMoveRank(
+                state,
+                state.listShards(plainIndices).stream()
+                    .map(shard -> ShardId.fromKey(shard.getKey())))
+            .toList());
+    balancer.balanceRolledOverPrimaries(shardIds -> streamByMoveRank(state, shardIds));
+    return balancer.hasRequestedHandover();
   }
 
   /**
    * In this order a stream's generations are adjacent, so they move to the same node. The shards of
    * one index, and streams with similar names, are scattered, because they tend to be equally busy.
    */
-  private static List<ShardPlacement> listShardsByStream(
-      Transaction transaction, Collection<IndexInfo> indicesByName) {
-    return indicesByName.stream()
-        .flatMap(
-            index ->
-                transaction.listShards(index).stream()
-                    .map(
-                        shard ->
-                            Map.entry(computeMoveRank(index, shard.getKey().getShard()), shard)))
+  private static Stream<ShardPlacement> streamByMoveRank(
+      ClusterState state, Stream<ShardId> shardIds) {
+    return shardIds
+        .map(shardId -> Map.entry(computeMoveRank(state, shardId), shardId))
         .sorted(Map.Entry.comparingByKey())
-        .map(Map.Entry::getValue)
-        .toList();
+        .map(entry -> requireNonNull(state.shards().get(entry.getValue())));
   }
 
-  private static int computeMoveRank(IndexInfo index, int shard) {
+  private static int computeMoveRank(ClusterState state, ShardId shardId) {
+    IndexInfo index = requireNonNull(state.indexTable().findOutline(shardId.indexUuid()));
     String name = ClusterState.getAccessName(index);
-    return new SplittableRandom(((long) name.hashCode() << Integer.SIZE) + shard).nextInt();
+    return new SplittableRandom(((long) name.hashCode() << Integer.SIZE) + shardId.shard())
+        .nextInt();
   }
 
   private void planMoves(Transaction transaction) {
@@ -211,12 +215,15 @@ public final class Rebalancer {
   private static List<List<ShardPlacement>> listUnits(
       Transaction transaction, Collection<List<ShardPlacement>> sets) {
     ClusterState state = transaction.getState();
-    List<IndexInfo> indices =
+    Stream<ShardId> shardIds =
         state.indicesByName().values().stream()
             .filter(index -> !Streams.isWriteIndex(state, index))
-            .toList();
+            .flatMap(
+                index ->
+                    IntStream.range(0, index.getShardCount())
+                        .mapToObj(shard -> new ShardId(index.getUuid(), shard)));
     List<List<ShardPlacement>> units = new ArrayList<>();
-    listShardsByStream(transaction, indices).forEach(shard -> units.add(List.of(shard)));
+    streamByMoveRank(state, shardIds).forEach(shard -> units.add(List.of(shard)));
     units.addAll(sets);
     return units;
   }
