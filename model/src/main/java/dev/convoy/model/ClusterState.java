@@ -77,7 +77,8 @@ public record ClusterState(
 
   /** Returns those of the indices {@code uuids} that are in {@link #unfrozenIndices}, in order. */
   public List<IndexInfo> listUnfrozenIndices(List<Long> uuids) {
-    return uuids.stream().map(unfrozenIndices()::get).filter(Objects::nonNull).toList();
+    Map<Long, IndexInfo> unfrozen = unfrozenIndices();
+    return uuids.stream().map(unfrozen::get).filter(Objects::nonNull).toList();
   }
 
   /** Returns every placement. A scan of many should use the outlines of {@link #shardTable}. */
