@@ -30,12 +30,14 @@ public final class ByteWriter {
   /** Writes 7 bits per byte. A negative value takes 10 bytes. */
   public void writeVarLong(long value) {
     ensureCapacity(10);
+    byte[] target = bytes;
+    int offset = length;
     long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      bytes[length++] = (byte) (rest | 0x80);
-      rest >>>= 7;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      target[offset++] = (byte) (rest | 0x80);
     }
-    bytes[length++] = (byte) rest;
+    target[offset] = (byte) rest;
+    length = offset + 1;
   }
 
   public void writeZigZag(long value) {

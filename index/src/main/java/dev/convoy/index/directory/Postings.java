@@ -2,7 +2,6 @@ package dev.convoy.index.directory;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
-import org.apache.lucene.util.ArrayUtil;
 
 /** A reusable list of (ordinal of a shard summary, number of documents). Not thread-safe. */
 final class Postings {
@@ -25,22 +24,10 @@ final class Postings {
   }
 
   void add(int ordinal, int count) {
-    elements = ArrayUtil.grow(elements, size + 1);
-    elements[size++] = (long) ordinal << Integer.SIZE | count;
-  }
-
-  /** Moves the element at {@code order[i]} to index {@code i}. */
-  void reorder(int[] order) {
-    elements = gather(elements, order);
-  }
-
-  /** A loop of its own lets the cache misses overlap. */
-  static long[] gather(long[] values, int[] order) {
-    long[] result = new long[order.length];
-    for (int index = 0; index < order.length; index++) {
-      result[index] = values[order[index]];
+    if (size == elements.length) {
+      elements = Arrays.copyOf(elements, 2 * size);
     }
-    return result;
+    elements[size++] = (long) ordinal << Integer.SIZE | count;
   }
 
   void clear() {
@@ -49,7 +36,7 @@ final class Postings {
 
   /** Leaves one element per ordinal, ascending. Counts add up only where {@code isDisjoint}. */
   void sortAndCombine(IntPredicate isDisjoint) {
-    if (size < 2) {
+    if (isStrictlyAscending()) {
       return;
     }
     Arrays.sort(elements, 0, size);
@@ -66,5 +53,13 @@ final class Postings {
       }
       add(ordinal, count);
     }
+  }
+
+  private boolean isStrictlyAscending() {
+    int index = 1;
+    while (index < size && getOrdinal(index - 1) < getOrdinal(index)) {
+      index++;
+    }
+    return index >= size;
   }
 }

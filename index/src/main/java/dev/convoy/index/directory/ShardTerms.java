@@ -73,21 +73,22 @@ final class ShardTerms {
 
   /** The index holds only a short hash of an id, so the directory can give no count for it. */
   static TermKey computeKey(String field, String value) {
+    var hasher = new TermKey.Hasher(field);
     return field.equals(ColumnSet.ID_FIELD)
-        ? TermKey.computeKey(new BytesRef(field), ColumnSet.computeIdTerm(value)).toFingerprint()
-        : TermKey.computeKey(new BytesRef(field), new BytesRef(value));
+        ? hasher.computeKey(ColumnSet.computeIdTerm(value)).toFingerprint()
+        : hasher.computeKey(new BytesRef(value));
   }
 
   private static void scanField(
       String field, TermsEnum terms, @Nullable Bits liveDocuments, RunBuilder builder)
       throws IOException {
-    var fieldBytes = new BytesRef(field);
+    var hasher = new TermKey.Hasher(field);
     boolean isId = field.equals(ColumnSet.ID_FIELD);
     for (BytesRef term = terms.next(); term != null; term = terms.next()) {
       int count =
           liveDocuments == null ? terms.docFreq() : countLiveDocuments(terms, liveDocuments);
       if (count > 0) {
-        TermKey key = TermKey.computeKey(fieldBytes, term);
+        TermKey key = hasher.computeKey(term);
         builder.addPosting(isId ? key.toFingerprint() : key, count);
       }
     }

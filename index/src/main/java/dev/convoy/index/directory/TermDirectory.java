@@ -102,7 +102,7 @@ public final class TermDirectory implements Closeable {
       throws IOException {
     this.files = new RunFiles(directory);
     this.maxBufferedPostingCount =
-        Math.clamp(bufferBytes / RunBuilder.BYTES_PER_POSTING, 1, 1 << 22);
+        Math.clamp(bufferBytes / PostingBuffer.BYTES_PER_POSTING, 1, 1 << 22);
     this.catalog = catalog;
     var runs = new ArrayList<TermRun>();
     var keys = new HashSet<Long>();
