@@ -40,7 +40,8 @@ final class RunBuilder implements AutoCloseable {
         spilledRuns.add(
             files.writeRun(
                 List.of(),
-                List.of(new RunWriter.Source(postings.drainSorted(), IntUnaryOperator.identity()))));
+                List.of(
+                    new RunWriter.Source(postings.drainSorted(), IntUnaryOperator.identity()))));
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
@@ -65,7 +66,8 @@ final class RunBuilder implements AutoCloseable {
     int[] finalOrdinals = ordinals.stream().mapToInt(Integer::intValue).toArray();
     return files.writeRun(
         summaries,
-        Stream.concat(spilledRuns.stream().map(TermRun::openCursor), Stream.of(postings.drainSorted()))
+        Stream.concat(
+                spilledRuns.stream().map(TermRun::openCursor), Stream.of(postings.drainSorted()))
             .map(cursor -> new RunWriter.Source(cursor, ordinal -> finalOrdinals[ordinal]))
             .toList());
   }

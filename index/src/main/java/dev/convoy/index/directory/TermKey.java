@@ -32,9 +32,7 @@ record TermKey(long high, long low) {
       content.truncate(fieldEnd);
       content.writeBytes(term.bytes, term.offset, term.length);
       Sha256.computeHash(content.array(), content.length(), hash.array());
-      return new TermKey(
-          hash.getLong(0) >>> 1,
-          hash.getLong(Long.BYTES));
+      return new TermKey(hash.getLong(0) >>> 1, hash.getLong(Long.BYTES));
     }
   }
 

@@ -201,8 +201,7 @@ public final class SearchExecution {
       return null;
     }
     budget.checkDeadline();
-    // Reading a sealed segment blocks on the disk.
-    if (!plan.matches().isSimple() || layout.isSealed()) {
+    if (!plan.matches().isSimple()) {
       budget.abortTrial();
     }
     ResultCache cache =

@@ -1,8 +1,6 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
-import dev.convoy.index.engine.column.ColumnLeafReader;
-import dev.convoy.index.engine.segment.SealedSegment;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchLimits;
@@ -25,7 +23,6 @@ record ShardLayout(
     List<SegmentTimestamps> newestFirst,
     long minTimestamp,
     long maxTimestamp,
-    boolean isSealed,
     @Nullable Object cacheKey) {
   /** Returns the layout that is attached to {@code snapshot}, or attaches a new one. */
   @SuppressWarnings("ReferenceEquality") // An equal index with another identity only costs a miss.
@@ -51,10 +48,6 @@ record ShardLayout(
             List.of(segments),
             minTimestamp,
             maxTimestamp,
-            leaves.stream()
-                .anyMatch(
-                    leaf ->
-                        ((ColumnLeafReader) leaf.reader()).getColumns() instanceof SealedSegment),
             leaves.stream().anyMatch(leaf -> ColumnValues.isTail(leaf.reader()))
                 ? null
                 : new Object());

@@ -8,15 +8,18 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.segment.SealedSegment;
+import dev.convoy.index.engine.segment.encoding.ReadTrial;
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.Json;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.MergeWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +104,34 @@ final class SealedSearchTest {
     }
   }
 
+  /** Each attempt may read twice as many blocks as the last, so aborts hit every stage. */
+  @ParameterizedTest
+  @CsvSource({",false", "tag,true"})
+  void abortedTrialsLeaveTheAnswersUnchanged(String sortField, boolean hasCapabilities)
+      throws IOException {
+    try (var untouched = SearchableShard.open(directory.resolve("untouched"));
+        var sealed =
+            SearchableShard.openWithCapabilities(directory.resolve("sealed"), hasCapabilities)) {
+      sealed.engine().apply(writeDocuments(untouched, WIDE_TAG_COUNT));
+      sealShard(sealed, sortField, false);
+      int abortCount = 0;
+      for (int index = 0; index < FILTERS.size(); index++) {
+        String body =
+            "{'query':" + FILTERS.get(index) + "," + OUTPUTS.get(index % OUTPUTS.size()) + "}";
+        JsonNode actual = null;
+        for (int maxReadCount = 0; maxReadCount < 64 && actual == null; ) {
+          actual = new LimitedTrial(maxReadCount).trySearch(sealed, body);
+          abortCount += actual == null ? 1 : 0;
+          maxReadCount = 2 * maxReadCount + 1;
+        }
+        assertThat(actual == null ? sealed.search(body) : actual)
+            .as(body)
+            .hasToString(untouched.search(body).toString());
+      }
+      assertThat(abortCount).isGreaterThan(FILTERS.size());
+    }
+  }
+
   /**
    * In the order of the tag: one term block and one row block. In time order: the field's header, a
    * term block, a postings block, the rows of 20 hits, and the row that ends the search.
@@ -164,5 +195,41 @@ final class SealedSearchTest {
       document.put("location", random.nextInt(-90, 91) + "," + random.nextInt(-180, 181));
     }
     return InMemoryShard.createItem(WriteItem.Type.INDEX, null, document.toString());
+  }
+
+  private static final class LimitedTrial extends ReadTrial {
+    private int remainingReadCount;
+
+    LimitedTrial(int maxReadCount) {
+      remainingReadCount = maxReadCount;
+    }
+
+    /** Returns null if the search was aborted. */
+    JsonNode trySearch(SearchableShard shard, String body) {
+      try {
+        return runAsCurrent(
+            () -> {
+              try {
+                return shard.search(body);
+              } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+              }
+            });
+      } catch (CancellationException _) {
+        return null;
+      }
+    }
+
+    @Override
+    public void checkDeadline() {
+      if (remainingReadCount-- == 0) {
+        abortTrial();
+      }
+    }
+
+    @Override
+    public void abortTrial() {
+      throw new CancellationException();
+    }
   }
 }

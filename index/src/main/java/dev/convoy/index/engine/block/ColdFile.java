@@ -151,6 +151,24 @@ public final class ColdFile implements Closeable {
     return cachedCount < 0 ? cachedCount != -SystemCalls.EAGAIN : cachedCount == firstLength;
   }
 
+  /** Returns false, without waiting, unless the page cache is known to have the whole range. */
+  boolean tryReadCachedRange(long start, long end, byte[] bytes) {
+    if (end - start > SystemCalls.MAX_READ_BYTES || !tryRetain()) {
+      return false;
+    }
+    try {
+      int count = SystemCalls.readCachedBytes(descriptor, start, bytes, 0, (int) (end - start));
+      // The attempt has started the disk read, so the next one may not notice the miss.
+      if (count == -SystemCalls.EAGAIN) {
+        recordMiss(start, end);
+      }
+      return count == end - start;
+    } finally {
+      release();
+      Reference.reachabilityFence(this);
+    }
+  }
+
   private void recordMiss(long start, long end) {
     ColdRanges.Range expired =
         coldRanges.recordMiss(

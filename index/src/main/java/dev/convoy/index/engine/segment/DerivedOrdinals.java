@@ -7,6 +7,7 @@ import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RankBitmap;
 import dev.convoy.index.engine.segment.encoding.PooledArray;
+import dev.convoy.index.engine.segment.encoding.ReadTrial;
 import dev.convoy.model.CorruptDataException;
 import java.lang.ref.WeakReference;
 import java.util.function.IntFunction;
@@ -149,8 +150,15 @@ final class DerivedOrdinals implements LongArray {
     return ordinal;
   }
 
+  private Ordinals getColumn() {
+    if (pool != null || !column.isCached(0)) {
+      ReadTrial.abortCurrent();
+    }
+    return loadColumn();
+  }
+
   /** The lock keeps concurrent scans from building one column each. */
-  private synchronized Ordinals getColumn() {
+  private synchronized Ordinals loadColumn() {
     if (pool == null) {
       return column.getBlock(0);
     }

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.common;
 
+import dev.convoy.index.engine.segment.encoding.ReadTrial;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryAccount;
@@ -10,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The time and heap that one request may use on this node. All requests share one heap limit. */
-public final class SearchBudget implements AutoCloseable {
+public final class SearchBudget extends ReadTrial implements AutoCloseable {
   // Heap is reserved ahead, in steps that grow with the request, to spare the shared counter.
   private static final long MIN_STEP_BYTES = 16 << 10;
   private static final long MAX_STEP_BYTES = 256 << 10;
@@ -110,7 +111,7 @@ public final class SearchBudget implements AutoCloseable {
     trialThread = Thread.currentThread();
     trialEndNanos = System.nanoTime() + maxNanos;
     try {
-      return read.get();
+      return runAsCurrent(read);
     } catch (TrialAbortedException aborted) {
       return null;
     } finally {
@@ -124,6 +125,7 @@ public final class SearchBudget implements AutoCloseable {
   }
 
   /** Ends a running trial. Precedes work that may take long without checking the deadline. */
+  @Override
   public void abortTrial() {
     if (isTrial()) {
       throw new TrialAbortedException();
@@ -140,6 +142,7 @@ public final class SearchBudget implements AutoCloseable {
   }
 
   /** Throws after the deadline or a cancellation. Long work calls it about once a millisecond. */
+  @Override
   public void checkDeadline() {
     long nowNanos = System.nanoTime();
     if (nowNanos - trialEndNanos > 0) {

@@ -179,6 +179,7 @@ public final class PooledArray {
     int maxMissCount =
         blockCount * (PagePool.hasFreeFrame() ? 1 : 3) / (source.isDerived() ? 3 : 1);
     if (++missCounts[page] > maxMissCount + 1) {
+      ReadTrial.abortCurrent();
       missCounts[page] = 0;
       loadPage(page, source.openScanner(), source.isDerived());
     }
