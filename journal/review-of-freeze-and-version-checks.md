@@ -33,6 +33,7 @@ session is never packed, and two heap dumps of the follower held none.
 
 One run of `check_rolling_upgrade.py` with `--processes 1` proved nothing. Its clients create no key group while their last write is unanswered, and stop writing to a group after five unknown outcomes.
 The first node stopped while there was only one group, so they only read from then on. They now replace such a group, and a record fails if a minute of it has fewer than 100 acknowledged writes.
+Three upgrades of three regions from 43a9ebe2 then showed no violation: two with one node per region to ade1dda2, one of them with `--sparse --compaction`, and one with three nodes per region, after the fix of checker-4.
 
 ## Unit tests and scripts, up to 87341596
 

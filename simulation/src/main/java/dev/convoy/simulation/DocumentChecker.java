@@ -317,9 +317,9 @@ final class DocumentChecker {
             .anyMatch(other -> other.operation.precedesJoin || hasValues(other, write));
   }
 
-  private static boolean hasValues(Write write, Write other) {
-    return other.operation.content.properties().stream()
-        .allMatch(field -> field.getValue().equals(write.operation.content.get(field.getKey())));
+  private static boolean hasValues(Write later, Write earlier) {
+    return earlier.operation.content.properties().stream()
+        .allMatch(field -> field.getValue().equals(later.operation.content.get(field.getKey())));
   }
 
   private static boolean mayVoid(Write earlier, Write later) {
