@@ -67,6 +67,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def occupy_core(core: int, share: float, mean_burst_seconds: float, preempts: bool) -> None:
     """Runs in bursts at random times, as a network tunnel does or, if it preempts, another guest of the host."""
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     os.sched_setaffinity(0, {core})
     if preempts:
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Offers a group of three regions of three nodes a multiple of its measured capacity, and checks that it recovers unaided.
 
-    taskset -c 0-7 sustained_overload.py [--factor 3] [--seconds 300] [--streams 400] [--rollover]
+    taskset -c 0-7 sustained_overload.py [--factor 3] [--seconds 300] [--streams 400] [--regions 3] [--rollover]
 
 It reads CONVOY and BASE_PORT, needs system-tests/cases/lib on PYTHONPATH, and takes about nine minutes. CI does not run it.
 Violations: a process exits, the epoch changes, a region elects more than one primary per ten streams or one Raft leader per minute,
@@ -31,6 +31,7 @@ def parse_arguments():
     parser.add_argument("--factor", type=float, default=3, help="the offered rate, as a multiple of the capacity")
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--streams", type=int, default=400)
+    parser.add_argument("--regions", type=int, choices=(1, 3), default=3, help="a single region also gets the searches")
     parser.add_argument("--rollover", action="store_true", help="roll every stream over at once, halfway through the overload")
     return parser.parse_args()
 
@@ -100,7 +101,7 @@ def count_wrong_bulks(load, port):
 async def run_overload(cluster, arguments):
     ports, write_ports = list_ports(cluster), list_ports(cluster, "home")
     wait_until(lambda: is_writable(ports[0]), 60, "home is writable")
-    load = LoadGenerator(create_streams(cluster, arguments.streams), write_ports, ports[len(write_ports):])
+    load = LoadGenerator(create_streams(cluster, arguments.streams), write_ports, ports[len(write_ports):] or write_ports)
     epoch, earlier_elections = call_api(ports[0], "GET", "/_failover")["epoch"], await count_elections(cluster, load)
     capacity = await measure_capacity(load)
     log_message(f"CAPACITY {capacity} events/s; offering {capacity * arguments.factor:.0f} for {arguments.seconds} s")
@@ -147,7 +148,7 @@ async def run_overload(cluster, arguments):
 def run_program():
     arguments = parse_arguments()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    run_fault_scenario(lambda cluster: asyncio.run(run_overload(cluster, arguments)), 3, 3)
+    run_fault_scenario(lambda cluster: asyncio.run(run_overload(cluster, arguments)), arguments.regions, 3)
 
 
 run_program()

@@ -13,6 +13,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -105,6 +107,18 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
       }
     }
     return TimeUnit.MILLISECONDS.toNanos(10 * centiseconds);
+  }
+
+  @Override
+  public void relaxTimers(int threadId, Duration slack) {
+    try {
+      Files.writeString(
+          Path.of("/proc/" + threadId + "/timerslack_ns"),
+          Long.toString(slack.toNanos()),
+          StandardOpenOption.WRITE);
+    } catch (IOException _) {
+      // The thread has ended, or the process lacks CAP_SYS_NICE.
+    }
   }
 
   @Override

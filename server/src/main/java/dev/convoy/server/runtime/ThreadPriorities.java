@@ -51,6 +51,9 @@ final class ThreadPriorities {
   /** The soft limit of ZGC, which it exceeds only when it falls behind the allocations. */
   private static final double MAX_HEAP_USAGE = 0.75;
 
+  /** ZGC's director polls every 10 ms, although allocations wake it too. */
+  private static final Duration DIRECTOR_TIMER_SLACK = Duration.ofMillis(90);
+
   // Linux keeps 15 characters of a name.
   private static final Pattern URGENT_NAMES =
       Pattern.compile(
@@ -58,12 +61,14 @@ final class ThreadPriorities {
   private static final Pattern COLLECTOR_NAMES = Pattern.compile("ZWorker|ZDriver");
   private static final Pattern SECONDARY_NAMES =
       Pattern.compile("search-(\\d|slice)|ForkJoinPool-\\d");
-  private static final String COMPILER_NAME = "C2 Compiler";
+
+  /** Cold code and full memory tails prolong a shortage, and only these threads end them. */
+  private static final Pattern RELIEVING_NAMES = Pattern.compile("C2 Compiler|shard-flush");
+
   private static final Pattern BACKGROUND_NAMES =
       Pattern.compile(
           "shard-(flush|merge|compact)|store-upload|term-directory|segment-scrub|time-ranges"
-              + "|write-warm-up|"
-              + COMPILER_NAME);
+              + "|write-warm-up|C2 Compiler");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
 
@@ -121,6 +126,9 @@ final class ThreadPriorities {
 
     /** Returns the total time for which the process's cores have been idle. */
     long readIdleNanos() throws IOException;
+
+    /** Lets the thread's timers expire up to {@code slack} late, if the process may do that. */
+    void relaxTimers(int threadId, Duration slack);
 
     /** Thread 0 is the caller. */
     boolean trySetPriority(int threadId, Priority priority);
@@ -286,6 +294,8 @@ final class ThreadPriorities {
     } else if (COLLECTOR_NAMES.matcher(name).lookingAt()) {
       collectorThreadIds.add(threadId);
       priority = collectorPriority;
+    } else if (name.equals("ZDirector")) {
+      scheduler.relaxTimers(threadId, DIRECTOR_TIMER_SLACK);
     } else if (SECONDARY_NAMES.matcher(name).lookingAt()) {
       priority = Priority.SECONDARY;
     } else if (URGENT_NAMES.matcher(name).lookingAt()) {
@@ -294,9 +304,8 @@ final class ThreadPriorities {
     scheduler.trySetPriority(threadId, priority);
   }
 
-  /** Cold code is a common cause of a short shortage, and only the compiler ends that. */
   private Priority getBackgroundPriority(String name) {
-    return backgroundPriority == Priority.LOW && name.startsWith(COMPILER_NAME)
+    return backgroundPriority == Priority.LOW && RELIEVING_NAMES.matcher(name).lookingAt()
         ? Priority.NORMAL
         : backgroundPriority;
   }

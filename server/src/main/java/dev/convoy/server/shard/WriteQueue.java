@@ -1,9 +1,11 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.server.runtime.NodeExecutors;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Runs client writes on the workers and measures their wait. The memory budgets alone would let a
@@ -18,12 +20,27 @@ final class WriteQueue {
   /** A shorter queue was delayed by a pause and not by overload, and keeps the workers busy. */
   static final int MIN_BACKLOG_ITEMS = 20_000;
 
+  /** The time per item is an average over about this many items. */
+  private static final double AVERAGED_ITEM_COUNT = 50_000;
+
   private final Executor workers;
+  private final int workerCount;
+  private final LongSupplier clock;
   private final AtomicLong queuedItemCount = new AtomicLong();
   private volatile long lastDelayNanos;
 
+  /** Concurrent updates may lose a sample. */
+  private volatile double nanosPerItem;
+
   WriteQueue(Executor workers) {
+    this(workers, Math.max(2, NodeExecutors.CORE_COUNT), System::nanoTime);
+  }
+
+  /** {@code clock} returns nanoseconds. */
+  WriteQueue(Executor workers, int workerCount, LongSupplier clock) {
     this.workers = workers;
+    this.workerCount = workerCount;
+    this.clock = clock;
   }
 
   /** Throws a 429, having queued nothing, if {@code task} would wait too long. */
@@ -33,13 +50,19 @@ final class WriteQueue {
           "%d items wait for the primaries of this node; retry later"
               .formatted(queuedItemCount.get()));
     }
-    long queuedAtNanos = System.nanoTime();
+    long queuedAtNanos = clock.getAsLong();
     queuedItemCount.addAndGet(itemCount);
     workers.execute(
         () -> {
-          lastDelayNanos = System.nanoTime() - queuedAtNanos;
+          long startNanos = clock.getAsLong();
+          lastDelayNanos = startNanos - queuedAtNanos;
           queuedItemCount.addAndGet(-itemCount);
           task.run();
+          double previous = nanosPerItem;
+          nanosPerItem =
+              previous
+                  + ((double) (clock.getAsLong() - startNanos) - previous * itemCount)
+                      / Math.max(AVERAGED_ITEM_COUNT, itemCount);
         });
   }
 
@@ -51,7 +74,11 @@ final class WriteQueue {
     return exceedsDelay(BACKLOG_DELAY_NANOS);
   }
 
+  /** The last delay shows an overload only once the queue has grown to a multiple of the limit. */
   private boolean exceedsDelay(long delayNanos) {
-    return lastDelayNanos > delayNanos && queuedItemCount.get() > MIN_BACKLOG_ITEMS;
+    long itemCount = queuedItemCount.get();
+    return itemCount > MIN_BACKLOG_ITEMS
+        && Math.max((double) lastDelayNanos, (double) itemCount * nanosPerItem / workerCount)
+            > (double) delayNanos;
   }
 }

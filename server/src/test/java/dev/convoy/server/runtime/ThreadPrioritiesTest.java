@@ -10,9 +10,12 @@ import dev.convoy.server.runtime.ThreadPriorities.Priority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,7 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   private double heapUsage;
   private final Map<Integer, Priority> assigned = new HashMap<>();
   private final ThreadPriorities priorities = new ThreadPriorities(this, () -> heapUsage);
+  private final Set<Integer> relaxedThreadIds = new HashSet<>();
   private long nowNanos;
   private long idleNanos;
   private long flusherNanos;
@@ -59,15 +63,18 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   }
 
   @Test
-  void shortStarvationGivesAFlushASmallWeightAndTheCompilerAnEqualOne() {
-    names.put(5, "C2 CompilerThre");
+  void shortStarvationGivesAMergeASmallWeightAndAFlushAnEqualOne() {
+    names.putAll(Map.of(5, "C2 CompilerThre", 6, "shard-merge-0"));
     runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
 
     runIntervals(1, 0, 0.01);
-    assertThat(assigned).containsEntry(FLUSHER, Priority.LOW).containsEntry(5, Priority.NORMAL);
+    assertThat(assigned)
+        .containsAllEntriesOf(
+            Map.of(FLUSHER, Priority.NORMAL, 5, Priority.NORMAL, 6, Priority.LOW));
 
     runIntervals(1, 0.5, 0);
-    assertThat(assigned).containsEntry(FLUSHER, Priority.IDLE).containsEntry(5, Priority.IDLE);
+    assertThat(assigned)
+        .containsAllEntriesOf(Map.of(FLUSHER, Priority.IDLE, 5, Priority.IDLE, 6, Priority.IDLE));
   }
 
   @Test
@@ -82,11 +89,13 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   }
 
   @Test
-  void flushCompetesAsAnEqualDuringALastingOverload() {
+  void mergeCompetesAsAnEqualDuringALastingOverload() {
+    names.put(5, "shard-merge-0");
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
     int equalCount = 0;
     for (int count = 0; count < OVERLOAD_INTERVAL_COUNT + 100; count++) {
       runIntervals(1, 0, assigned.get(FLUSHER) == Priority.IDLE ? 0.01 : 0.5);
-      equalCount += assigned.get(FLUSHER) == Priority.NORMAL ? 1 : 0;
+      equalCount += assigned.get(5) == Priority.NORMAL ? 1 : 0;
     }
 
     assertThat(equalCount).isEqualTo(80);
@@ -130,6 +139,14 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
     heapUsage = 0.5;
     runIntervals(1, 0, 0);
     assertThat(assigned).containsEntry(5, Priority.NORMAL);
+  }
+
+  @Test
+  void onlyTheCollectorsDirectorGetsLateTimers() {
+    names.putAll(Map.of(5, "ZDirector", 6, "ZDriverMinor"));
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
+
+    assertThat(relaxedThreadIds).containsExactly(5);
   }
 
   @Test
@@ -182,6 +199,11 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   @Override
   public long readIdleNanos() throws IOException {
     return idleNanos;
+  }
+
+  @Override
+  public void relaxTimers(int threadId, Duration slack) {
+    relaxedThreadIds.add(threadId);
   }
 
   @Override

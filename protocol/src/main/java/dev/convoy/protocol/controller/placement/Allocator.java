@@ -71,12 +71,12 @@ public final class Allocator {
               : transaction
                   .getReplicaSets()
                   .findLastShard(transaction.getState(), ReplicaSets.Id.of(index, number));
-      inheritVoters(topology, model, shard, voterCount);
+      inheritVoters(transaction, model, shard, voterCount);
       // A node of the stream's former group must not replace a voter: it would serve both sets.
       if (previous == null
           || previous.getPlacementGroup() == index.getPlacementGroup()
           || (model != null && shard.getVotersCount() > 0 && model.getVotersCount() < voterCount)) {
-        inheritVoters(topology, predecessor, shard, voterCount);
+        inheritVoters(transaction, predecessor, shard, voterCount);
       }
       boolean isInherited = shard.getVotersCount() > 0;
       addMissingVoters(transaction, shard, voterCount);
@@ -233,22 +233,28 @@ public final class Allocator {
     }
   }
 
-  /** Adds the healthy voters of {@code previous}, and its primary if they are the first. */
+  /**
+   * Adds the healthy voters of {@code previous}, and its primary if they are the first. A voter
+   * stays through an episode of steal, or a stream's generations would spread over all nodes.
+   */
   private static void inheritVoters(
-      Topology topology,
+      Transaction transaction,
       @Nullable ShardPlacement previous,
       ShardPlacement.Builder shard,
       int voterCount) {
     if (previous == null) {
       return;
     }
+    Topology topology = transaction.getTopology();
+    NodeLoads nodeLoads = transaction.getSamples().getNodeLoads();
     boolean isFirstSource = shard.getVotersCount() == 0;
     List<String> voters =
         previous.getVotersCount() > voterCount
             ? Lists.computeUnion(List.of(previous.getPrimary()), previous.getVotersList())
             : previous.getVotersList();
     for (String node : voters) {
-      if (topology.isAvailable(node)
+      if ((topology.isAvailable(node)
+              || (topology.hasOnlySteal(node) && nodeLoads.hasTolerableSteal(node)))
           && !shard.getVotersList().contains(node)
           && !node.equals(previous.getLeavingVoter())
           && shard.getVotersCount() < voterCount

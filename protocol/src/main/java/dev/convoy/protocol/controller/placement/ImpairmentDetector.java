@@ -8,6 +8,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeInfo.Impairment;
 import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
@@ -203,7 +204,8 @@ public final class ImpairmentDetector {
         });
     NodeLoads nodeLoads = transaction.getSamples().getNodeLoads();
     nodeLoads.recordRound(transaction.getState().nodes(), loads);
-    slowNodes.recordRound(loads, nodeLoads, liveSessions);
+    slowNodes.recordRound(
+        loads, nodeLoads, liveSessions, Leadership.isLeader(transaction.getCluster()));
   }
 
   /**

@@ -45,6 +45,7 @@ public final class NodeLoads {
   private static final double STEAL_PENALTY = 2;
 
   private static final double MIN_STEAL_FACTOR = 0.1;
+  private static final double MAX_TOLERABLE_STOLEN_SHARE = 0.25;
 
   /** The part of its power that a node keeps, and for how long, once it has proved to be weak. */
   private static final double SATURATED_FACTOR = 0.5;
@@ -132,6 +133,14 @@ public final class NodeLoads {
   double getStolenShare(String node) {
     History history = histories.get(node);
     return history == null ? 0 : history.recentStolenShare;
+  }
+
+  /** Returns whether {@code node} is known to have no more steal than a replacement may have. */
+  boolean hasTolerableSteal(String node) {
+    History history = histories.get(node);
+    return history != null
+        && history.stealRounds > 0
+        && history.typicalStolenShare < MAX_TOLERABLE_STOLEN_SHARE;
   }
 
   boolean isWarm(String node) {

@@ -64,8 +64,16 @@ final class SlowNodeDetector {
   /** By session id. */
   private final Map<Long, History> histories = new HashMap<>();
 
-  /** Evaluates the data nodes' answers of one round, which {@code nodeLoads} has recorded. */
-  void recordRound(Map<NodeInfo, NodeLoad> loads, NodeLoads nodeLoads, Set<Long> liveSessions) {
+  /**
+   * Evaluates the data nodes' answers of one round, which {@code nodeLoads} has recorded.
+   *
+   * @param isLeader whether the nodes coordinate writes, which an episode of steal delays
+   */
+  void recordRound(
+      Map<NodeInfo, NodeLoad> loads,
+      NodeLoads nodeLoads,
+      Set<Long> liveSessions,
+      boolean isLeader) {
     histories.keySet().retainAll(liveSessions);
     loads.forEach((node, load) -> getHistory(node).addSteal(load));
     double maxStalledFraction =
@@ -76,7 +84,10 @@ final class SlowNodeDetector {
                     loads.values().stream().mapToDouble(SlowNodeDetector::getStalledFraction)));
     double maxLoadedSteal = computeStealThreshold(loads.keySet(), /* isLoaded= */ true);
     double maxIdleSteal = computeStealThreshold(loads.keySet(), /* isLoaded= */ false);
-    double maxStolenShare = computeStolenShareThreshold(loads.keySet(), nodeLoads);
+    double maxStolenShare =
+        isLeader
+            ? computeStolenShareThreshold(loads.keySet(), nodeLoads)
+            : Double.POSITIVE_INFINITY;
     List<NodeLoad> primaries = loads.values().stream().filter(NodeLoads::hasWrites).toList();
     double medianLatencyMicros =
         NodeLoads.findMedian(

@@ -134,6 +134,15 @@ public final class Topology {
             && node.getDiskLevel() != NodeInfo.DiskLevel.FULL);
   }
 
+  /** Returns whether only steal keeps {@code name} from being available. */
+  boolean hasOnlySteal(String name) {
+    NodeInfo node = dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance());
+    return node.getImpairment() == NodeInfo.Impairment.CPU_STEAL
+        && node.getAlive()
+        && !node.getDraining()
+        && node.getDiskLevel() == NodeInfo.DiskLevel.NORMAL;
+  }
+
   /** Returns whether the node's copies must move: it is draining, lost or removed. */
   boolean isLeaving(String name) {
     NodeInfo node = dataNodes.get(name);

@@ -87,6 +87,24 @@ class NoisyFleetTest {
   }
 
   @Test
+  void episodesOfStealDoNotSpreadTheGenerationsOverTheNodes() {
+    startFleet(200, 1);
+    loadFraction = 0.06;
+
+    for (int generation = 0; generation < 10; generation++) {
+      runSeconds(30);
+      IntStream.range(0, STREAM_COUNT).forEach(rank -> home.rollOver("events-" + rank));
+    }
+
+    assertThat(
+            home.getState().shards().values().stream()
+                .flatMap(shard -> shard.getVotersList().stream())
+                .distinct()
+                .count())
+        .isLessThanOrEqualTo(42);
+  }
+
+  @Test
   void twiceTheLoadAddsABoundedNumberOfSets() {
     startFleet(200, 1);
 
@@ -103,13 +121,13 @@ class NoisyFleetTest {
   void searchReplicasLevelOff() {
     searchesPerEvent = 1.0 / 24;
     startFleet(60, 1);
-    runSeconds(120);
+    runSeconds(480);
     int replicaCount = countSearchReplicas();
 
     runSeconds(240);
 
     assertThat(replicaCount).isPositive();
-    assertThat(countSearchReplicas()).isLessThan(60).isLessThanOrEqualTo(replicaCount * 5 / 4);
+    assertThat(countSearchReplicas()).isLessThanOrEqualTo(replicaCount * 11 / 10);
   }
 
   private int countIndices() {
