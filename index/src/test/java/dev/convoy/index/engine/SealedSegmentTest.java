@@ -192,6 +192,32 @@ final class SealedSegmentTest {
         .hasMessageContaining("differs from its source");
   }
 
+  @ParameterizedTest
+  @CsvSource({"_seq_no,50", "_seq_no,900", "@timestamp,900"})
+  void writerRejectsRowsThatDifferFromTheColumns(String field, int operationCount)
+      throws IOException {
+    writeHotSegments(0, 1, operationCount);
+    int lastDocument = hotSegments.getFirst().getDocumentCount() - 1;
+    SealedContent.RowSource rows =
+        (source, document) -> {
+          Row row = readHotRow(source, document);
+          if (document < lastDocument) {
+            return row;
+          }
+          return field.equals("_seq_no")
+              ? new Row(row.seqNo() + 1, row.branch(), row.version(), row.id(), row.source())
+              : new Row(
+                  row.seqNo(),
+                  row.branch(),
+                  row.version(),
+                  row.id(),
+                  readHotRow(source, 0).source());
+        };
+
+    assertThatThrownBy(() -> sealSources(hotSegments, rows, _ -> false, null))
+        .hasMessageContaining("do not reproduce the values of field [" + field + "]");
+  }
+
   @Test
   void damageIsReportedOrLeavesTheContentUnchanged() throws IOException {
     writeHotSegments(1, 1, 60);

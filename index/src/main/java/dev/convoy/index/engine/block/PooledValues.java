@@ -12,6 +12,10 @@ public final class PooledValues implements LongArray {
   /** The block length of a source that loads the pool by itself. */
   public static final int NO_BLOCKS = 0;
 
+  // A batch of this size and density is part of a scan.
+  private static final int MIN_SCAN_COUNT = 128;
+  private static final int MAX_SCAN_STRIDE = 16;
+
   private final PooledArray pool;
   private final LongArray source;
   private final int blockLength;
@@ -59,8 +63,10 @@ public final class PooledValues implements LongArray {
   public void gather(int[] indexes, int count, long[] target) {
     if (count > 0 && !pool.contains(indexes[0]) && !pool.contains(indexes[count - 1])) {
       getReader().gather(indexes, count, target);
+      boolean isScan =
+          count > MIN_SCAN_COUNT && indexes[count - 1] - indexes[0] < MAX_SCAN_STRIDE * count;
       for (int position = 0; position < count; position++) {
-        recordMiss(indexes[position]);
+        recordMiss(indexes[position], isScan);
       }
       return;
     }
@@ -102,13 +108,13 @@ public final class PooledValues implements LongArray {
       return Math.max(from, to);
     }
     int found = getReader().findLowerBound(start, to, target);
-    recordMiss(Math.min(found, to - 1));
+    recordMiss(Math.min(found, to - 1), /* isScan= */ false);
     return found;
   }
 
   private long readAbsentValue(int index) {
     long value = getReader().get(index);
-    recordMiss(index);
+    recordMiss(index, /* isScan= */ false);
     return value;
   }
 
@@ -121,16 +127,16 @@ public final class PooledValues implements LongArray {
 
   private void recordMisses(int from, int count) {
     for (int index = from; blockLength != NO_BLOCKS && index < from + count; ) {
-      recordMiss(index);
+      recordMiss(index, /* isScan= */ count > MIN_SCAN_COUNT);
       index = (index & -blockLength) + blockLength;
     }
   }
 
-  private void recordMiss(int index) {
+  private void recordMiss(int index, boolean isScan) {
     if (blockLength != NO_BLOCKS && (index & -blockLength) != missedBlockStart) {
       missedBlockStart = index & -blockLength;
       if (!pool.contains(index)) {
-        pool.recordMiss(index, source, blockLength);
+        pool.recordMiss(index, source, blockLength, isScan);
       }
     }
   }

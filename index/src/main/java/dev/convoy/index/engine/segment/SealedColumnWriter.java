@@ -92,10 +92,7 @@ final class SealedColumnWriter {
     return maxValueCount;
   }
 
-  /**
-   * Lists the written fields whose values are only in the rows, except the sequence numbers, which
-   * the comparison of the rows covers.
-   */
+  /** Lists the written fields whose values are only in the rows. */
   List<String> listRowFields() {
     return rowFields;
   }
@@ -236,7 +233,7 @@ final class SealedColumnWriter {
       } else {
         DecimalScale.writeTo(header, decimalScale);
       }
-    } else if (field.getType() != ColumnType.KEYWORD && field.getType() != ColumnType.SEQ_NO) {
+    } else if (field.getType() != ColumnType.KEYWORD) {
       rowFields.add(field.getName());
     }
     return hasValues;

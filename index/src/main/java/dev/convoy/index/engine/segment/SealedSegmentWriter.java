@@ -12,6 +12,7 @@ import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.rows.Row;
 import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.model.ByteWriter;
@@ -237,14 +238,8 @@ public final class SealedSegmentWriter {
             RowVerifier.checkRow(segment.readRow(document).equals(expected), expected);
           });
     }
+    // One pass over the rows checks the timestamps, the sequence numbers and one further field.
     List<SealedRows.Expectation> expectations = new ArrayList<>();
-    for (String field : columns.listRowFields()) {
-      order.collectField(field).loadValues(buffer);
-      buffer.sortByDocument(order.getDocumentCount());
-      long[] actual = buffer.scratchValues;
-      Objects.requireNonNull(segment.findColumn(field)).values().copyTo(actual, 0, buffer.count);
-      checkField(field, Arrays.equals(buffer.values, 0, buffer.count, actual, 0, buffer.count));
-    }
     for (String field : List.of(ColumnSet.TIMESTAMP_FIELD, ShardSnapshot.SEQ_NO_FIELD)) {
       Column column = segment.findColumn(field);
       if (column != null && column.values() instanceof HitValues values && values.isStored()) {
@@ -253,10 +248,32 @@ public final class SealedSegmentWriter {
                 field, values.openScanner(), column.documents().valueCount()));
       }
     }
-    String mismatch = segment.getRows().findMismatch(expectations);
-    if (mismatch != null) {
-      checkField(mismatch, false);
+    for (String field : columns.listRowFields()) {
+      order.collectField(field).loadValues(buffer);
+      buffer.sortByDocument(order.getDocumentCount());
+      Column column = Objects.requireNonNull(segment.findColumn(field));
+      if (column.type() == ColumnType.SEQ_NO) {
+        long[] seqNos = Arrays.copyOf(buffer.values, buffer.count);
+        expectations.add(
+            new SealedRows.Expectation(field, new LongArray.OfLongs(seqNos), seqNos.length));
+      } else if (column.documents().list() == null) {
+        expectations.add(
+            new SealedRows.Expectation(field, new LongArray.OfLongs(buffer.values), buffer.count));
+        checkRows(segment, expectations);
+      } else {
+        long[] actual = buffer.scratchValues;
+        column.values().copyTo(actual, 0, buffer.count);
+        checkField(field, Arrays.equals(buffer.values, 0, buffer.count, actual, 0, buffer.count));
+      }
     }
+    checkRows(segment, expectations);
+  }
+
+  /** Empties {@code expectations}. */
+  private void checkRows(SealedSegment segment, List<SealedRows.Expectation> expectations) {
+    String mismatch = segment.getRows().findMismatch(expectations);
+    checkField(String.valueOf(mismatch), mismatch == null);
+    expectations.clear();
   }
 
   private void checkField(String field, boolean isReproduced) {

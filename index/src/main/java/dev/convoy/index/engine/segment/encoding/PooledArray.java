@@ -173,11 +173,13 @@ public final class PooledArray {
    * Counts a read of one block of {@code source} for the absent element {@code index}, and loads
    * the page once that has paid for itself. A full pool admits no page for one scan.
    */
-  public void recordMiss(int index, LongArray source, int blockLength) {
+  public void recordMiss(int index, LongArray source, int blockLength, boolean isScan) {
     int page = index / pageLength;
     int blockCount = Math.ceilDiv(getPageEnd(index) - page * pageLength, blockLength);
     int maxMissCount =
-        blockCount * (PagePool.hasFreeFrame() ? 1 : 3) / (source.isDerived() ? 3 : 1);
+        PagePool.hasFreeFrame()
+            ? blockCount / (isScan && source.isDerived() ? 4 : 1)
+            : blockCount * (source.isDerived() ? 1 : 3);
     if (++missCounts[page] > maxMissCount + 1) {
       ReadTrial.abortCurrent();
       missCounts[page] = 0;
