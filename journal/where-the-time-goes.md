@@ -127,3 +127,7 @@ The followers were **busy**, nearly all of them this time. Home still **waited**
 
 Also seen: `_forcemerge` of frozen generations reported failed shards on three of four drivers (`takes no writes in term 1`, `term 2 is no longer current`), and succeeded when repeated. The home region changed its Raft leader once during the preload, for an unknown reason.
 Twice the load, and a failover under load, have still not been run. The run cost 453 core-hours, of which the preload was 200 again: build the history on few machines first, or keep it.
+
+## Third run
+
+The questions: does a search still cost time for each generation, what do power loss in a zone and a region failover cost under the whole load, and what do 60 machines show that can be fixed before 200 are used?
