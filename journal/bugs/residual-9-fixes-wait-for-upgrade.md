@@ -20,4 +20,4 @@ Since 0.4.0, only nodes of 0.3.0 can run beside upgraded ones. The cases below a
 - **Why no fix is possible.** An old node or controller runs released code. An upgraded node can only refuse what an old one would get wrong, as in
   [residual-7](residual-7-old-controller-applies-ambiguous-policy.md). Here that means refusing scrolls, writes and failovers, which a rolling upgrade must serve.
 - **Second reading.** A model agrees where an old node takes part. A fix that involves only upgraded nodes could be enabled earlier, so the argument shows that some of these bugs must remain, not each.
-- **Script.** `system-tests/cases/operator/residual_9_fixes_wait_for_upgrade.py` shows a truncated bulk that a node of 0.3.0 accepts.
+- **Script.** `system-tests/cases/operator/residual_9_fixes_wait_for_upgrade.py` shows [input-6](input-6-compressed-bulk-loses-trailing-events.md) on a node of 0.3.0.
