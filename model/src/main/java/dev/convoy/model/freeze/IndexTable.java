@@ -62,7 +62,7 @@ public final class IndexTable {
 
   /** Returns the visible indices whose {@link #findOutline outlines} match, by name. */
   public Stream<IndexInfo> selectByOutline(Predicate<IndexInfo> predicate) {
-    Map<IndexInfo, Boolean> results = new IdentityHashMap<>();
+    var results = new IdentityHashMap<IndexInfo, Boolean>();
     return byName.slots.values().stream()
         .filter(slot -> results.computeIfAbsent(slot.outline, predicate::test))
         .map(slot -> slot.getIndex(role, false));
