@@ -9,6 +9,7 @@ import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.write.PreparingSender;
 import dev.convoy.server.write.RelayingSender;
+import dev.convoy.server.write.TakeoverWarmUp;
 import dev.convoy.server.write.TimeRangeReporter;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.server.write.WriteForwarder;
@@ -25,6 +26,7 @@ public final class WriteModule implements Closeable {
   private final LeaderForwarder forwarder;
   private final WriteEndpoints endpoints;
   private final TimeRangeReporter reporter;
+  private final TakeoverWarmUp takeoverWarmUp;
 
   /** {@code refresher} completes once the copies in this cluster have reached a checkpoint. */
   public WriteModule(
@@ -53,6 +55,7 @@ public final class WriteModule implements Closeable {
             coordinator, metadata, transport, refresher, budgets.writeItems, executors);
     endpoints = new WriteEndpoints(coordinator, forwarder, budgets, executors.getWriteStages());
     reporter = new TimeRangeReporter(nodeName, metadata, shards, executors);
+    takeoverWarmUp = new TakeoverWarmUp(metadata, shards, executors);
   }
 
   /** Returns the writer for this cluster's own work, which never leaves the cluster. */
@@ -68,6 +71,7 @@ public final class WriteModule implements Closeable {
   /** Blocks for about a second; see {@link BulkWarmUp}. */
   public void warmUp() {
     var _ = BulkWarmUp.runBulks();
+    takeoverWarmUp.start();
   }
 
   public void registerRoutes(Router router) {
@@ -84,6 +88,7 @@ public final class WriteModule implements Closeable {
 
   @Override
   public void close() {
+    takeoverWarmUp.close();
     reporter.close();
     coordinator.close();
     preparingSender.close();
