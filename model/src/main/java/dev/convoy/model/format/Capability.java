@@ -59,6 +59,9 @@ public enum Capability {
   /** Tail recovery raises the write index's {@code check_round} instead of rolling it over. */
   CHECK_ROUNDS(FeatureLevel.CAPABILITIES),
 
+  /** A request carries the ids once that a node must check in several generations. */
+  SHARED_ID_CHECKS(FeatureLevel.CAPABILITIES),
+
   /** Generations have {@code may_have_replayed_ids}, and lifetimes a replayed source. */
   LATE_TAILS(FeatureLevel.CAPABILITIES),
   ;

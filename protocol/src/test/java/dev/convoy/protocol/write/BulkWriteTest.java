@@ -48,6 +48,7 @@ class BulkWriteTest implements WriteHost {
   private final MetadataDelta.Builder snapshot = MetadataDelta.newBuilder().setVersion(1);
   private final List<SentWrite> sentWrites = new ArrayList<>();
   private final List<CheckpointToken> completions = new ArrayList<>();
+  private List<ShardWrite> lastRequest = List.of();
   private BulkWrite bulk;
   private long nowNanos;
 
@@ -182,6 +183,29 @@ class BulkWriteTest implements WriteHost {
 
     assertThat(listSentIds()).containsExactly("a", "b", "a", "a");
     assertThat(completions).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void generationsOnOneNodeShareTheirChecksAtTheLatestLevel(boolean isLatestLevel) {
+    if (isLatestLevel) {
+      snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber());
+    }
+    addIndex(4, "third")
+        .setStream("events")
+        .getRetryWindowBuilder()
+        .addIndexUuids(2)
+        .addIndexUuids(3);
+    snapshot.getStreamsBuilder(0).addIndexUuids(4);
+
+    startBulk(createItem(CREATE, "events", "a"));
+
+    assertThat(lastRequest).map(write -> write.shardId().indexUuid()).containsExactly(2L, 3L);
+    if (isLatestLevel) {
+      assertThat(lastRequest.getLast().items()).isSameAs(lastRequest.getFirst().items());
+    } else {
+      assertThat(lastRequest.getLast().items()).isNotSameAs(lastRequest.getFirst().items());
+    }
   }
 
   @Test
@@ -368,6 +392,7 @@ class BulkWriteTest implements WriteHost {
       List<ShardWrite> writes,
       Duration timeout,
       Consumer<List<ShardWriteResponse>> callback) {
+    lastRequest = writes;
     sentWrites.add(new SentWrite(writes.getFirst(), callback));
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,23 +27,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * request  = version, header length, header, sources
- * header   = count, (shard, term, request id, retry position, [check round], count, item*)*
+ * header   = count, (shard, term, request id, retry position, [check round, is shared], [count, item*])*
  * item     = type and flags, [id], [if_seq_no, if_primary_term], [checked timestamp], [external version], [dynamic templates], source length
  * response = version, count, (COMMITTED* [branch] end count result* | RETRY possiblyLogged | FAILED error)*
  * result   = SUCCESSOR | FAILURE error | REPETITION | outcome epoch term (end - seqNo) version
  * </pre>
  *
- * Sources are contiguous so that binary fields do not interrupt the compressor's matches. A
- * successor equals the previous success with the next sequence number, which is the usual result. A
- * repetition equals the preceding failure. A branch is omitted if it equals the previous one, and
- * the epoch and term of a result are sent as their XOR with it. Branches and timestamps occur only
- * from the feature level {@code BRANCHES} on.
+ * A write whose list of id checks is the same object as the previous write's shares it. Sources are
+ * contiguous so that binary fields do not interrupt the compressor's matches. A successor equals
+ * the previous success with the next sequence number, which is the usual result. A repetition
+ * equals the preceding failure. A branch is omitted if it equals the previous one, and the epoch
+ * and term of a result are sent as their XOR with it. Branches and timestamps occur only from the
+ * feature level {@code BRANCHES} on.
  */
 final class ShardWriteCodec {
   private static final int VERSION = 2;
 
-  /** Only a request with a check round above 0 has it. */
-  private static final int CHECK_ROUND_VERSION = 3;
+  /** Only a request with a check round above 0, or with shared checks, has it. */
+  private static final int EXTENDED_VERSION = 3;
 
   private static final int TYPE_MASK = 0b11;
   private static final int HAS_ID = 0b100;
@@ -74,16 +76,23 @@ final class ShardWriteCodec {
   static byte[] encodeRequest(List<ShardWrite> writes) {
     var header = new ByteWriter(writes.size() * TYPICAL_WRITE_BYTES);
     int sourceBytes = 0;
-    boolean hasCheckRounds = writes.stream().anyMatch(write -> write.checkRound() != 0);
+    boolean isExtended =
+        IntStream.range(0, writes.size())
+            .anyMatch(index -> writes.get(index).checkRound() != 0 || sharesChecks(writes, index));
     header.writeVarLong(writes.size());
-    for (ShardWrite write : writes) {
+    for (int index = 0; index < writes.size(); index++) {
+      ShardWrite write = writes.get(index);
       header.writeShardId(write.shardId());
       header.writeVarLong(write.term());
       header.writeVarLong(write.requestId().sessionId());
       header.writeVarLong(write.requestId().number());
       header.writeZigZag(write.retryFromSeqNo());
-      if (hasCheckRounds) {
+      if (isExtended) {
         header.writeVarLong(write.checkRound());
+        header.writeBoolean(sharesChecks(writes, index));
+        if (sharesChecks(writes, index)) {
+          continue;
+        }
       }
       header.writeVarLong(write.items().size());
       for (WriteItem item : write.items()) {
@@ -93,7 +102,7 @@ final class ShardWriteCodec {
     }
     // The size is exact, so the backing array is the payload and the sources are copied once.
     var output = new ByteWriter(1 + Long.BYTES + header.length() + sourceBytes);
-    output.writeByte(hasCheckRounds ? CHECK_ROUND_VERSION : VERSION);
+    output.writeByte(isExtended ? EXTENDED_VERSION : VERSION);
     output.writeLong(header.length());
     output.writeBytes(header.array(), 0, header.length());
     for (ShardWrite write : writes) {
@@ -109,7 +118,7 @@ final class ShardWriteCodec {
   /** The items' sources are ranges of {@code payload}. */
   static List<ShardWrite> decodeRequest(byte[] payload) {
     var sources = new ByteReader(payload);
-    boolean hasCheckRounds = readVersion(sources, CHECK_ROUND_VERSION) == CHECK_ROUND_VERSION;
+    boolean isExtended = readVersion(sources, EXTENDED_VERSION) == EXTENDED_VERSION;
     int headerLength = (int) sources.readLong();
     var header = new ByteReader(payload, sources.skip(headerLength), headerLength);
     int writeCount = header.readCount();
@@ -119,11 +128,15 @@ final class ShardWriteCodec {
       long term = header.readVarLong();
       var requestId = new RequestId(header.readVarLong(), header.readVarLong());
       long retryFromSeqNo = header.readZigZag();
-      int checkRound = hasCheckRounds ? header.readVarInt() : 0;
-      int itemCount = header.readCount();
-      List<WriteItem> items = new ArrayList<>(itemCount);
-      for (int j = 0; j < itemCount; j++) {
-        items.add(readItem(header, sources));
+      int checkRound = isExtended ? header.readVarInt() : 0;
+      List<WriteItem> items;
+      if (isExtended && header.readBoolean()) {
+        if (writes.isEmpty()) {
+          throw new CorruptDataException("the first shard write cannot share id checks");
+        }
+        items = writes.getLast().items();
+      } else {
+        items = readItems(header, sources);
       }
       writes.add(new ShardWrite(shardId, term, requestId, retryFromSeqNo, checkRound, items));
     }
@@ -192,6 +205,24 @@ final class ShardWriteCodec {
       throw new CorruptDataException("unknown shard write format version " + version);
     }
     return version;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean sharesChecks(List<ShardWrite> writes, int index) {
+    List<WriteItem> items = writes.get(index).items();
+    return index > 0
+        && items == writes.get(index - 1).items()
+        && !items.isEmpty()
+        && items.stream().allMatch(WriteItem::isSourceOmitted);
+  }
+
+  private static List<WriteItem> readItems(ByteReader header, ByteReader sources) {
+    int itemCount = header.readCount();
+    List<WriteItem> items = new ArrayList<>(itemCount);
+    for (int index = 0; index < itemCount; index++) {
+      items.add(readItem(header, sources));
+    }
+    return items;
   }
 
   private static void writeItemHeader(ByteWriter header, WriteItem item) {

@@ -18,6 +18,7 @@ import dev.convoy.server.Mutations;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ShardWriteCodecTest {
@@ -69,6 +70,24 @@ class ShardWriteCodecTest {
     assertThat(ShardWriteCodec.decodeRequest(payload)).containsExactly(write);
     assertThat(payload[0]).isEqualTo((byte) 3);
     assertThat(ShardWriteCodec.encodeRequest(WRITES)[0]).isEqualTo((byte) 2);
+  }
+
+  @Test
+  void sharedChecksAreSentAndDecodedOnce() {
+    List<WriteItem> checks = WRITES.getFirst().items().subList(1, 3);
+    List<ShardWrite> writes =
+        LongStream.range(0, 3)
+            .mapToObj(
+                uuid -> new ShardWrite(new ShardId(uuid, 0), 1, new RequestId(4, 5), -1, checks))
+            .toList();
+
+    List<ShardWrite> decoded = ShardWriteCodec.decodeRequest(ShardWriteCodec.encodeRequest(writes));
+
+    assertThat(decoded)
+        .usingRecursiveComparison()
+        .ignoringFields("items.buffer", "items.sourceOffset")
+        .isEqualTo(writes);
+    assertThat(decoded.getLast().items()).isSameAs(decoded.getFirst().items());
   }
 
   @Test
