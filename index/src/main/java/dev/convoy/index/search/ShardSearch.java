@@ -523,6 +523,7 @@ final class ShardSearch {
           hits = null;
         }
       }
+      hits = scorer == null || scorer.mayCompete() ? hits : null;
     }
     if (matchSet != null) {
       matches.copyRemaining(matchSet, range);

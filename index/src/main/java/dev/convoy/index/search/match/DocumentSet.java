@@ -175,6 +175,11 @@ public final class DocumentSet implements Scores {
       }
 
       @Override
+      public long estimateBitsCost(long maxCost) {
+        return docs == null ? (endDoc - startDoc) / Long.SIZE : count;
+      }
+
+      @Override
       public DocumentBits openBits() {
         return DocumentSet.this::setBits;
       }

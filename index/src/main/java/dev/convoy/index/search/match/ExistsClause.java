@@ -5,7 +5,6 @@ import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RankBitmap;
-import dev.convoy.index.engine.column.ValueCursor;
 import dev.convoy.index.search.common.ColumnValues;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +38,22 @@ record ExistsClause(DocumentIndex documents, SegmentRange range) implements Segm
     if (list != null) {
       return openListCursor(list);
     }
-    ValueCursor cursor = documents.openCursor();
+    RankBitmap bitmap = documents.bitmap();
+    int end = bitmap == null ? documents.valueCount() : bitmap.wordCount() * Long.SIZE;
     return (docs, count) -> {
       int matchCount = 0;
-      for (int i = 0; i < count; i++) {
-        docs[matchCount] = docs[i];
-        matchCount += cursor.advanceExact(docs[i]) ? 1 : 0;
+      for (int i = 0; i < count && docs[i] < end; i++) {
+        int doc = docs[i];
+        docs[matchCount] = doc;
+        matchCount += bitmap == null ? 1 : (int) (bitmap.getWord(doc >>> 6) >>> doc) & 1;
       }
       return matchCount;
     };
+  }
+
+  @Override
+  public long estimateBitsCost(long maxCost) {
+    return documents.list() == null ? range.getSize() / Long.SIZE : 2 * estimateCost(maxCost);
   }
 
   @Override

@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -19,13 +21,14 @@ import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a compiled query to a {@link Filter} without redundant nodes. */
 final class FilterBuilder {
-  /** Bounds the buffers of a {@link PhraseClause}. */
-  private static final int MAX_PHRASE_LENGTH = 32;
 
   private int leafCount;
 
@@ -62,17 +65,42 @@ final class FilterBuilder {
       case TermQuery term ->
           new Filter.AnyTerm(term.getTerm().field(), List.of(term.getTerm().bytes()));
       case ValueQuery values -> new Filter.AnyValue(values.getField(), values.getPredicate());
-      case PhraseQuery phrase
-          when phrase.getSlop() == 0
-              && phrase.getTerms().length > 0
-              && phrase.getTerms().length <= MAX_PHRASE_LENGTH ->
-          new Filter.Phrase(phrase);
+      case PhraseQuery phrase when PhraseClause.supports(phrase) -> new Filter.Phrase(phrase);
       case ExistsQuery exists -> new Filter.Exists(exists.getField());
-      case MultiTermQuery terms
-          when terms.getRewriteMethod().equals(MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE) ->
-          new Filter.ManyTerms(terms);
-      default -> new Filter.General(query);
+      default -> {
+        MultiTermQuery terms = findTermsQuery(query);
+        yield terms == null ? new Filter.General(query) : new Filter.ManyTerms(terms);
+      }
     };
+  }
+
+  /**
+   * Returns the constant-score query on many terms that {@code leaf} is, or that Lucene has
+   * rewritten to it.
+   */
+  static @Nullable MultiTermQuery findTermsQuery(Query leaf) {
+    var visitor =
+        new QueryVisitor() {
+          Query found = leaf;
+
+          @Override
+          public void consumeTerms(Query query, Term... terms) {
+            found = query;
+          }
+
+          @Override
+          public void consumeTermsMatching(
+              Query query, String field, Supplier<ByteRunAutomaton> automaton) {
+            found = query;
+          }
+        };
+    if (!(leaf instanceof MultiTermQuery)) {
+      leaf.visit(visitor);
+    }
+    return visitor.found instanceof MultiTermQuery terms
+            && terms.getRewriteMethod().equals(MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE)
+        ? terms
+        : null;
   }
 
   private Filter convertBoolean(BooleanQuery bool) {

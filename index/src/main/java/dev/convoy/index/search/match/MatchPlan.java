@@ -223,7 +223,8 @@ public final class MatchPlan {
       clauses.add(candidates);
     }
     // Lucene would advance every clause to each document that a column test then rejects.
-    boolean scorerLeads = needsScores && !testsColumnValues;
+    ScoreTree tree = needsScores ? ScoreTree.find(searcher, query.remainder()) : null;
+    boolean scorerLeads = needsScores && tree == null && !testsColumnValues;
     if (!scorerLeads && !required.tryOpenChildren(searcher, range, clauses)) {
       return null;
     }
@@ -248,6 +249,12 @@ public final class MatchPlan {
               ? new WindowSource(Words::setRange, range)
               : conjunction.openSource(filters);
       return new SegmentMatches(source, filters, liveDocs, _ -> score);
+    }
+    if (tree != null) {
+      DocumentSource source = conjunction.openSource(filters);
+      var scorer = new SegmentScorer(tree, searcher, range);
+      filters.add(new DocumentFilter.Expensive(scorer));
+      return new SegmentMatches(source, filters, liveDocs, scorer);
     }
     Scorer scorer =
         searcher.openScorerSupplier(query.remainder(), true, range.leaf()).get(Long.MAX_VALUE);

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * removes those at which it is missing. Positions are read only for documents that have both terms.
  */
 final class PhraseClause implements SegmentClause {
+  /** Bounds the buffers. */
+  private static final int MAX_LENGTH = 32;
+
   private static final int BATCH_SIZE = ColumnValues.BATCH_SIZE;
 
   /** A chunk of candidates ends with the document that reaches this count. */
@@ -35,27 +38,34 @@ final class PhraseClause implements SegmentClause {
   private final List<PhraseTerm> terms;
 
   private final SegmentRange range;
-  private final SegmentClause general;
+
   private final PhraseFrequencies frequencies;
 
   /** {@code offset} is the term's position in the phrase. */
   private record PhraseTerm(InvertedIndex.Postings postings, int offset) {}
 
-  private PhraseClause(
-      List<PhraseTerm> terms,
-      SegmentRange range,
-      SegmentClause general,
-      PhraseFrequencies frequencies) {
+  private PhraseClause(List<PhraseTerm> terms, SegmentRange range, PhraseFrequencies frequencies) {
     this.frequencies = frequencies;
     this.terms = terms;
     this.range = range;
-    this.general = general;
+  }
+
+  /** Counts the occurrences in ascending batches of documents. */
+  @FunctionalInterface
+  interface Counter {
+    void countOccurrences(int[] docs, int count, int[] frequencies);
+  }
+
+  static boolean supports(PhraseQuery phrase) {
+    return phrase.getSlop() == 0
+        && phrase.getTerms().length > 0
+        && phrase.getTerms().length <= MAX_LENGTH;
   }
 
   /** Returns null if the segment lacks a term. */
-  static @Nullable SegmentClause open(
+  static @Nullable PhraseClause open(
       SnapshotSearcher searcher, PhraseQuery query, SegmentRange range) throws IOException {
-    SegmentClause general = new LuceneClause(searcher, query, range);
+
     Column column = ColumnValues.findColumn(range.leaf().reader(), query.getField());
     InvertedIndex index = column == null ? null : column.terms();
     if (index == null) {
@@ -68,13 +78,11 @@ final class PhraseClause implements SegmentClause {
         return null;
       }
       InvertedIndex.Postings postings = index.getPostings(id);
-      if (postings.positions() == null) {
-        return general;
-      }
+
       terms.add(new PhraseTerm(postings, query.getPositions()[terms.size()]));
     }
     terms.sort(Comparator.comparingInt(term -> term.postings.to() - term.postings.from()));
-    return new PhraseClause(terms, range, general, PhraseFrequencies.of(searcher, query));
+    return new PhraseClause(terms, range, PhraseFrequencies.of(searcher, query));
   }
 
   @Override
@@ -90,8 +98,36 @@ final class PhraseClause implements SegmentClause {
   }
 
   @Override
-  public DocumentFilter openFilter(long candidateCount) throws IOException {
-    return general.openFilter(candidateCount);
+  public DocumentFilter openFilter(long candidateCount) {
+    Counter counter = openCounter(false);
+    return (docs, count) -> {
+      int[] occurrenceCounts = new int[count];
+      counter.countOccurrences(docs, count, occurrenceCounts);
+      int matchCount = 0;
+      for (int i = 0; i < count; i++) {
+        docs[matchCount] = docs[i];
+        matchCount += -occurrenceCounts[i] >>> 31;
+      }
+      return matchCount;
+    };
+  }
+
+  /** {@code areMatches} tells that each counted document has the phrase. */
+  Counter openCounter(boolean areMatches) {
+    var matcher = new Matcher();
+    return (docs, count, target) -> {
+      if (areMatches && frequencies.covers(range.leaf(), docs[0], docs[count - 1])) {
+        for (int i = 0; i < count; i++) {
+          target[i] = frequencies.getFrequency(docs[i]);
+        }
+        return;
+      }
+      Arrays.fill(target, 0, count, 0);
+      for (int from = 0, to; from < count; from = to) {
+        to = Words.findWindowEnd(docs, from, count);
+        matcher.countInWindow(docs, from, to, target);
+      }
+    };
   }
 
   @Override
@@ -151,6 +187,39 @@ final class PhraseClause implements SegmentClause {
         }
         Words.setDocuments(docs, 0, count, Words.getBase(from), words);
         frequencies.addOccurrences(docs, count);
+      }
+    }
+
+    /**
+     * Adds to the element of {@code target} for each of {@code selected} from {@code from} up to
+     * {@code to}.
+     */
+    void countInWindow(int[] selected, int from, int to, int[] target) {
+      TermCursor lead = cursors.getFirst();
+      lead.index = lead.findDocument(lead.index, selected[from]);
+      int base = Words.getBase(selected[from]);
+      long[] words = new long[Words.countWords(selected[from], selected[to - 1] + 1)];
+      Words.setDocuments(selected, from, to, base, words);
+      for (int end = lead.findDocument(lead.index, selected[to - 1] + 1), row = from;
+          lead.index < end; ) {
+        loadCandidates(lead, end);
+        keptCount = 0;
+        for (int i = 0; i < count; i++) {
+          int doc = docs[i];
+          docs[keptCount] = doc;
+          starts[keptCount] = starts[i];
+          keptCount += (int) (words[(doc - base) >>> 6] >>> doc) & 1;
+        }
+        count = keptCount;
+        for (int term = 1; term < cursors.size() && count > 0; term++) {
+          retainCandidates(cursors.get(term));
+        }
+        for (int i = 0; i < count; i++) {
+          while (selected[row] < docs[i]) {
+            row++;
+          }
+          target[row]++;
+        }
       }
     }
 

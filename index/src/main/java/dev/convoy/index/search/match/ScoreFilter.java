@@ -1,106 +1,53 @@
 package dev.convoy.index.search.match;
 
-import dev.convoy.index.engine.column.PostingsIterator;
-import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.index.PostingsEnum;
+import java.util.Objects;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRef;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the documents whose score cannot enter the queue. It reads the frequency of one term
- * after another, each only for the documents that are left, and the norms last.
+ * Removes the documents whose score cannot enter the queue, whatever their norms are. It reads the
+ * frequency of one term after another, each only for the documents that are left.
  */
-final class ScoreFilter implements DocumentFilter {
-  private final SegmentRanking ranking;
+final class ScoreFilter {
   private final List<TermBound> terms;
-  private final PostingsEnum[] postings;
-
-  /** By term. Null for a keyword. */
-  private final @Nullable NumericDocValues[] norms;
+  private final SegmentScorer scorer;
 
   // By a document's index in the batch.
-  private final int[][] frequencies;
+  private int[] frequencies = IntsRef.EMPTY_INTS;
   private double[] sums = new double[0];
 
-  private int[] rows = IntsRef.EMPTY_INTS;
-
-  ScoreFilter(SegmentRanking ranking, List<TermBound> terms, LeafReader reader) throws IOException {
-    this.ranking = ranking;
+  ScoreFilter(List<TermBound> terms, SegmentScorer scorer) {
     this.terms = terms;
-    postings = new PostingsEnum[terms.size()];
-    norms = new NumericDocValues[terms.size()];
-    frequencies = new int[terms.size()][0];
-    Map<String, @Nullable NumericDocValues> normsByField = new HashMap<>();
-    for (int term = 0; term < postings.length; term++) {
-      String field = terms.get(term).field;
-      if (!normsByField.containsKey(field)) {
-        normsByField.put(field, reader.getNormValues(field));
-      }
-      norms[term] = normsByField.get(field);
-      postings[term] = new PostingsIterator(terms.get(term).postings);
-    }
+    this.scorer = scorer;
   }
 
-  @Override
-  public int retainMatches(int[] docs, int count) throws IOException {
-    float minBound = ranking.getMinBound();
-    if (ranking.getConstant() >= minBound) {
-      return count;
-    }
-    rows = ArrayUtil.growNoCopy(rows, count);
-    sums = sums.length < count ? new double[rows.length] : sums;
+  /**
+   * Like {@link DocumentFilter#retainMatches}, for the documents that may reach {@code minBound}.
+   */
+  int retainFrom(float minBound, int[] docs, int count) {
+    frequencies = ArrayUtil.growNoCopy(frequencies, count);
+    sums = sums.length < count ? new double[frequencies.length] : sums;
     Arrays.fill(sums, 0, count, 0);
-    for (int row = 0; row < count; row++) {
-      rows[row] = row;
-    }
-    int rowCount = count;
-    for (int term = 0; term < postings.length && rowCount > 0; term++) {
-      rowCount = addTerm(term, docs, count, rowCount, minBound);
-    }
-    int matchCount = 0;
-    for (int i = 0; i < rowCount; i++) {
-      int doc = docs[rows[i]];
-      docs[matchCount] = doc;
-      matchCount += computeBound(doc, rows[i]) >= minBound ? 1 : 0;
-    }
-    return matchCount;
-  }
-
-  /** Returns the number of {@link #rows} that are left. */
-  private int addTerm(int term, int[] docs, int count, int rowCount, float minBound)
-      throws IOException {
-    TermBound bound = terms.get(term);
-    PostingsEnum cursor = postings[term];
-    int[] termFrequencies = ArrayUtil.growNoCopy(frequencies[term], count);
-    frequencies[term] = termFrequencies;
-    int keptCount = 0;
-    for (int i = 0; i < rowCount; i++) {
-      int row = rows[i];
-      int next = cursor.docID() < docs[row] ? cursor.advance(docs[row]) : cursor.docID();
-      termFrequencies[row] = next == docs[row] ? cursor.freq() : 0;
-      sums[row] += bound.getMaxScore(termFrequencies[row]);
-      rows[keptCount] = row;
-      keptCount += (float) (sums[row] + bound.remainingScore) >= minBound ? 1 : 0;
+    int keptCount = count;
+    for (int index = 0; index < terms.size() && keptCount > 0; index++) {
+      keptCount = addTerm(terms.get(index), minBound, docs, keptCount);
     }
     return keptCount;
   }
 
-  private float computeBound(int doc, int row) throws IOException {
-    double sum = ranking.getConstant();
-    for (int term = 0; term < postings.length; term++) {
-      if (frequencies[term][row] > 0) {
-        NumericDocValues values = norms[term];
-        long norm = values != null && values.advanceExact(doc) ? values.longValue() : 1;
-        sum += terms.get(term).scorer.score(frequencies[term][row], norm);
-      }
+  private int addTerm(TermBound bound, float minBound, int[] docs, int count) {
+    Objects.requireNonNull(scorer.openFrequencies(bound.term.term()))
+        .readFrequencies(docs, count, frequencies);
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      double sum = sums[i] + bound.getMaxScore(frequencies[i]);
+      docs[keptCount] = docs[i];
+      sums[keptCount] = sum;
+      // The sign of a difference avoids an unpredictable branch.
+      keptCount += ~Float.floatToRawIntBits((float) (sum + bound.remainingScore) - minBound) >>> 31;
     }
-    return (float) sum;
+    return keptCount;
   }
 }

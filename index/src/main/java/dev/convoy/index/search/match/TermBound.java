@@ -17,7 +17,7 @@ final class TermBound {
 
   private static final int TABLE_SIZE = 8;
 
-  final String field;
+  final ScoreTree.TermScore term;
   final SimScorer scorer;
   final InvertedIndex.Postings postings;
   final LongArray impacts;
@@ -32,9 +32,8 @@ final class TermBound {
 
   private final float[] scoresByFrequency = new float[TABLE_SIZE];
 
-  private TermBound(
-      ScoreBounds.ScoredTerm term, InvertedIndex.Postings postings, LongArray impacts) {
-    this.field = term.term().field();
+  private TermBound(ScoreTree.TermScore term, InvertedIndex.Postings postings, LongArray impacts) {
+    this.term = term;
     this.scorer = term.scorer();
     this.postings = postings;
     this.impacts = impacts;
@@ -52,7 +51,7 @@ final class TermBound {
   }
 
   /** Returns null if the segment lacks the term. */
-  static @Nullable TermBound open(ScoreBounds.ScoredTerm term, LeafReader reader) {
+  static @Nullable TermBound open(ScoreTree.TermScore term, LeafReader reader) {
     Column column = ColumnValues.findColumn(reader, term.term().field());
     InvertedIndex index = column == null ? null : column.terms();
     int id = index == null ? -1 : index.findTerm(term.term().bytes());

@@ -3,7 +3,9 @@ package dev.convoy.index.search.match;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnType;
+import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.segment.SealedSegment;
 import dev.convoy.index.search.common.ColumnValues;
 import java.io.IOException;
@@ -86,7 +88,8 @@ final class TermsClause implements SegmentClause {
   @Override
   public long estimateBitsCost(long maxCost) {
     // A tail finds a term's postings by scanning the column.
-    return ids.count() > MAX_CURSOR_COUNT || ColumnValues.isTail(range.leaf().reader())
+    return (ids.count() > MAX_CURSOR_COUNT && (ids.listed() != null || prefersScan()))
+            || ColumnValues.isTail(range.leaf().reader())
         ? maxCost
         : 2 * estimateMatchCount(maxCost / 2 + 1);
   }
@@ -121,12 +124,13 @@ final class TermsClause implements SegmentClause {
     double scannedShare = Math.min(1, (double) range.neededMatchCount() / (double) matchCount);
     boolean isSealed =
         ((ColumnLeafReader) range.leaf().reader()).getColumns() instanceof SealedSegment;
-    // Consecutive terms share their blocks.
-    int costPerTerm = isSealed && ids.listed() != null ? SEALED_COST_PER_TERM : COST_PER_TERM;
+    double listingCost =
+        (isSealed ? SEALED_COST_PER_TERM : COST_PER_TERM)
+                * (ids.listed() == null ? 1.0 : ids.count())
+            + 2.0 * (double) matchCount * range.leaf().reader().maxDoc() / range.getSize();
     // A tail finds a term's postings by scanning the column.
     return ColumnValues.isTail(range.leaf().reader())
-        || scannedShare * range.getSize()
-            < (double) costPerTerm * ids.count() + 2.0 * (double) matchCount;
+        || scannedShare * range.getSize() < listingCost;
   }
 
   /**
@@ -134,6 +138,14 @@ final class TermsClause implements SegmentClause {
    */
   private long estimateMatchCount(long maxCount) {
     double share = (double) range.getSize() / range.leaf().reader().maxDoc();
+    if (ids.count() > MAX_CURSOR_COUNT
+        && ids.listed() == null
+        && !ColumnValues.isTail(range.leaf().reader())) {
+      return (long)
+          (share
+              * (index.getPostings(ids.get(ids.count() - 1)).to()
+                  - index.getPostings(ids.first()).from()));
+    }
     if (ids.count() > MAX_CURSOR_COUNT) {
       InvertedIndex.Statistics statistics = index.getStatistics();
       return (long) (share * ids.count() * statistics.sumDocFreq() / statistics.termCount());
@@ -151,22 +163,33 @@ final class TermsClause implements SegmentClause {
         range);
   }
 
+  /** In a segment, the postings of consecutive terms are one run of an array. */
   private SegmentClause getUnion() throws IOException {
     if (union == null) {
-      var builder = new DocumentSet.Builder(range, Float.NaN);
-      int[] docs = new int[2 * Long.SIZE];
-      int readCount = 0;
-      for (int position = 0; position < ids.count(); position++) {
-        PostingsCursor cursor = openCursor(position);
-        for (int count = 1; count > 0; ) {
-          if (++readCount % ColumnValues.BATCH_SIZE == 0) {
-            range.budget().checkDeadline();
-          }
-          count = cursor.readBatch(docs, docs.length);
-          builder.addDocuments(docs, count);
+      int maxDoc = range.leaf().reader().maxDoc();
+      boolean hasRuns = !ColumnValues.isTail(range.leaf().reader());
+      var collector =
+          new ValueIndexCollector(
+              new DocumentIndex(maxDoc, maxDoc, null, null),
+              range,
+              estimateMatchCount(Long.MAX_VALUE) * maxDoc / range.getSize());
+      int[] docs = new int[ColumnValues.BATCH_SIZE];
+      LongArray scanner = null;
+      for (int position = 0, last; position < ids.count(); position = last + 1) {
+        last = hasRuns && ids.listed() == null ? ids.count() - 1 : position;
+        while (hasRuns && last + 1 < ids.count() && ids.get(last + 1) == ids.get(last) + 1) {
+          last++;
+        }
+        InvertedIndex.Postings first = index.getPostings(ids.get(position));
+        scanner = hasRuns && scanner != null ? scanner : first.documents().openScanner();
+        int end = last == position ? first.to() : index.getPostings(ids.get(last)).to();
+        for (int from = first.from(), count; from < end; from += count) {
+          count = Math.min(end - from, docs.length - from % docs.length);
+          scanner.copyRange(from, count, docs);
+          collector.acceptIndexes(docs, count);
         }
       }
-      union = builder.buildUnordered().toClause();
+      union = collector.buildDocuments().toClause();
     }
     return union;
   }

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.match;
 
+import dev.convoy.index.engine.column.LongArray;
 import java.io.IOException;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -65,5 +66,16 @@ final class Words {
       }
       setDocuments(docs, 0, count == 0 ? 0 : filter.retainMatches(docs, count), base, words);
     }
+  }
+
+  /**
+   * Returns the end of the longest run of {@code docs} from index {@code from} on that fits a
+   * window.
+   */
+  static int findWindowEnd(int[] docs, int from, int count) {
+    int limit = getBase(docs[from]) + DocumentBits.MAX_WINDOW_SIZE;
+    return docs[count - 1] < limit
+        ? count
+        : new LongArray.OfInts(docs).findLowerBound(from, count, limit);
   }
 }
