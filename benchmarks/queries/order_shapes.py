@@ -105,4 +105,11 @@ ORDER_SHAPES: dict[str, Callable[[Literals], Search]] = {
     "orders: running revenue": lambda v: search_orders(build_filter(v.two_days, draw_category(v)), aggs=build_timeline("30m", {
         **REVENUE, "running": {"cumulative_sum": {"buckets_path": "sum"}},
         "mean": {"bucket_script": {"buckets_path": {"sum": "sum", "count": "_count"}, "script": "params.sum / params.count"}}})),
+    "orders: automatic intervals": lambda v: search_orders(v.two_days, aggs=nest_aggregation(
+        "timeline", {"auto_date_histogram": {"field": "promised", "buckets": 30}}, REVENUE)),
+    "orders: named queries": lambda v: search_orders({"bool": {"should": [
+        {"match": {"title": {"query": v.draw_word(20, 200), "_name": "title"}}}, {"exists": {"field": "coupon", "_name": "coupon"}},
+        {"range": {"total": {"gte": 1000 + v.size / 100, "_name": "large"}}}]}}, sort=NEWEST_FIRST, size=50),
+    "orders: inner hits": lambda v: search_orders(draw_country(v), sort=NEWEST_FIRST, size=20, collapse={
+        "field": "buyer.email", "inner_hits": {"name": "largest", "size": 3, "sort": [{"total": "desc"}, *NEWEST_FIRST]}}),
 }

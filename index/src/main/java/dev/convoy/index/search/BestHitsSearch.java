@@ -3,6 +3,7 @@ package dev.convoy.index.search;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.ValueOrder;
+import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
@@ -12,6 +13,7 @@ import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.HitRequest;
 import dev.convoy.index.search.hit.SortKey;
+import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.index.search.match.SegmentMatches;
 import dev.convoy.index.search.match.SegmentRange;
 import dev.convoy.index.search.match.SegmentRanking;
@@ -146,9 +148,17 @@ record BestHitsSearch(
     if (order == null) {
       return false;
     }
-    var slices =
-        new RankSlices(
-            order, findRanks(order, isByTime), request.sort().getFirst().descending(), limits);
+    ValueOrder.Ranks ranks = findRanks(order, isByTime);
+    ValuePredicate.Range required = plan.matches().findRequiredRange(column);
+    if (required != null) {
+      ValueOrder.Ranks allowed = order.findRanks(required.min(), required.max());
+      int from = Math.max(ranks.from(), allowed.from());
+      ranks = new ValueOrder.Ranks(from, Math.max(from, Math.min(ranks.to(), allowed.to())));
+    }
+    limits =
+        new RankSlices.Limits(
+            limits.firstSize() * ranks.getCount() / order.valueCount(), limits.maxSize());
+    var slices = new RankSlices(order, ranks, request.sort().getFirst().descending(), limits);
     slices.skipWhile(value -> !bounds.mayFollowPreviousPage(value));
     if (queue.getThreshold() != null) {
       slices.dropUnneeded(value -> bounds.mayEnterQueue(value, queue));
@@ -158,7 +168,7 @@ record BestHitsSearch(
             slices,
             checksTime && !isByTime,
             () -> bounds.mayEnterQueue(slices.getNextValue(), queue))
-        && !bounds.mayLackValue(column, queue);
+        && (required != null || !bounds.mayLackValue(column, queue));
   }
 
   /** A keyword's postings give the documents in order. */
@@ -227,7 +237,10 @@ record BestHitsSearch(
     }
     Column column = ColumnValues.findColumn(range.leaf().reader(), Mapping.TIMESTAMP_FIELD);
     ValueOrder order = column == null || !timestamps.isDense() ? null : column.findValueOrder();
-    if (column == null || order == null || order.minSeqNos() == null) {
+    if (column == null
+        || order == null
+        || order.minSeqNos() == null
+        || plan.matches().findRequiredRange(column) != null) {
       return false;
     }
     var slices = new RankSlices(order, findRanks(order, true), false, limits);
@@ -270,9 +283,27 @@ record BestHitsSearch(
       if (matches == null) {
         break;
       }
-      collectHits(matches, _ -> true);
+      collectSlice(matches);
     }
     return true;
+  }
+
+  /**
+   * A slice is in document order, in which every match could enter the queue. Its ranks set a limit
+   * first.
+   */
+  private void collectSlice(SegmentMatches matches) throws IOException {
+    DocumentSet.Builder builder = plan.matches().createSetBuilder(range, matches);
+    matches.copyRemaining(builder, range);
+    DocumentSet slice = builder.build();
+    if (slice.getCount() > 0) {
+      openCollector(matches).collectSet(slice, queue);
+    }
+  }
+
+  private HitPlan.SegmentCollector openCollector(SegmentMatches matches) throws IOException {
+    return plan.hits()
+        .openSegment(searcher, range.leaf().reader(), matches.getScores(), range.budget());
   }
 
   private boolean isThenNewestFirst() {
@@ -286,9 +317,7 @@ record BestHitsSearch(
   /** Stops at a document for which {@code needsRest} fails. */
   private void collectHits(SegmentMatches matches, IOFunction<Integer, Boolean> needsRest)
       throws IOException {
-    HitPlan.SegmentCollector hits =
-        plan.hits()
-            .openSegment(searcher, range.leaf().reader(), matches.getScores(), range.budget());
+    HitPlan.SegmentCollector hits = openCollector(matches);
     int[] docs = new int[ColumnValues.BATCH_SIZE];
     var batch = new DocumentBatch();
     for (int count = 0; count >= 0; count = matches.readBatch(docs, docs.length)) {

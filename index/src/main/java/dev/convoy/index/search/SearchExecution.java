@@ -334,7 +334,7 @@ public final class SearchExecution {
     ShardId shardId = task.snapshot.getShardId();
     ShardResult result;
     // The shard's buckets are garbage once they are serialized.
-    try (SearchBudget shardBudget = budget.createChild()) {
+    try (SearchBudget shardBudget = budget.createShardChild(task.snapshot)) {
       var search =
           new ShardSearch(task.plan, task.snapshot, task.layout, goal, target, shardBudget);
       result =
@@ -373,7 +373,7 @@ public final class SearchExecution {
     if (!plans.isEmpty()) {
       budget.checkDeadline();
     }
-    SearchPlan plan = SearchPlan.compileForShards(request, mapping);
+    SearchPlan plan = request.trialPlan().takeOrCompile(request, mapping, budget);
     budget.reserveBytes(plan.heapBytes());
     return plan;
   }

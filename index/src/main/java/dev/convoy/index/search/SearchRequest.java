@@ -37,7 +37,8 @@ public record SearchRequest(
     Aggregations aggregations,
     @Nullable FieldDefinitions targetFields,
     IndexAliases aliases,
-    boolean usesCache) {
+    boolean usesCache,
+    TrialPlan trialPlan) {
   private static final int CURSOR_FLAG = 1;
   private static final int TARGET_FIELDS_FLAG = 2;
   private static final int ALIASES_FLAG = 4;
@@ -105,7 +106,8 @@ public record SearchRequest(
         aggregations,
         null,
         IndexAliases.NONE,
-        true);
+        true,
+        new TrialPlan());
   }
 
   public static SearchRequest readFrom(ByteReader input) {
@@ -156,7 +158,8 @@ public record SearchRequest(
         aggregations,
         targetFields,
         aliases,
-        usesCache);
+        usesCache,
+        new TrialPlan());
   }
 
   /** Returns this request with the value of the {@code request_cache} parameter. */
@@ -174,7 +177,8 @@ public record SearchRequest(
             aggregations,
             targetFields,
             aliases,
-            isEnabled);
+            isEnabled,
+            new TrialPlan());
   }
 
   /** Returns this request with what its coordinator has resolved. */
@@ -190,7 +194,8 @@ public record SearchRequest(
         aggregations,
         fields,
         newAliases,
-        usesCache);
+        usesCache,
+        new TrialPlan());
   }
 
   /** Returns the search for the hits and their count, if they are not the aggregated documents. */

@@ -47,6 +47,12 @@ final class ShardSearch {
   /** The oldest hits of a sorted segment are in its last blocks, so few others are opened. */
   private static final int MAX_ORDERED_BLOCK_SPARSITY = 256;
 
+  /** After this many blocks, the queue's threshold shows whether the bounds exclude the others. */
+  private static final int MIN_BLOCK_VISIT_COUNT = 12;
+
+  /** A block by itself takes this many times as long as in a scan, which idle cores can share. */
+  private static final int BLOCK_COST_MULTIPLE = 4;
+
   private final SearchRequest request;
   private final SearchPlan plan;
   private final TimeBoundedQuery query;
@@ -69,6 +75,9 @@ final class ShardSearch {
   // For the current segment. With a ranking, the plan has no scores.
   private MatchPlan matchPlan;
   private @Nullable SegmentRanking ranking;
+
+  /** Whether the bounds of blocks have excluded too few of them. */
+  private boolean hasWeakBounds;
 
   /** A part of a range is not divided again. */
   private boolean searchesPart;
@@ -262,6 +271,7 @@ final class ShardSearch {
         var search = new ShardSearch(plan, snapshot, layout, shardGoal, sliceQueue, budget);
         searches[part] = search;
         search.searcher = shared;
+        search.hasWeakBounds = hasWeakBounds;
         search.scoreBounds = scoreBounds;
         search.hasScoreBounds = hasScoreBounds;
         search.countLimit = countLimit - totalCount.get();
@@ -559,17 +569,29 @@ final class ShardSearch {
     if (collectedCount < ColumnValues.BATCH_SIZE
         || collectedCount < (nextDoc - range.startDoc()) / maxSparsity
         || range.endDoc() - nextDoc < ColumnValues.BATCH_SIZE
-        || !plan.matches().isSimple()) {
+        || !plan.matches().isSimple()
+        || hasWeakBounds) {
       return false;
     }
     HitBounds bounds = openBounds(range.leaf());
     if (bounds == null || !bounds.hasBlocks()) {
       return false;
     }
-    for (HitBounds.Block block : bounds.listBlocks(nextDoc, range.endDoc())) {
-      if (!plan.hits().mayEnterQueue(block.bestHit(), queue)) {
-        break;
+    List<HitBounds.Block> blocks = bounds.listBlocks(nextDoc, range.endDoc());
+    int maxVisitCount = MIN_BLOCK_VISIT_COUNT + blocks.size() / Long.SIZE;
+    for (int index = 0;
+        index < blocks.size() && plan.hits().mayEnterQueue(blocks.get(index).bestHit(), queue);
+        index++) {
+      if (index % maxVisitCount == maxVisitCount - 1
+          && queue.getThreshold() != null
+          && plan.hits()
+              .mayEnterQueue(
+                  blocks.get(index + (blocks.size() - index) / BLOCK_COST_MULTIPLE).bestHit(),
+                  queue)) {
+        hasWeakBounds = true;
+        return false;
       }
+      HitBounds.Block block = blocks.get(index);
       searchRange(
           new SegmentRange(range.leaf(), block.startDoc(), block.endDoc(), budget),
           timestamps,

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.util.BytesRef;
@@ -34,6 +35,11 @@ import tools.jackson.databind.JsonNode;
 final class IncludedTerms {
   /** The seed with which Elasticsearch assigns terms to partitions. */
   private static final int PARTITION_SEED = 31;
+
+  private static final int MAX_BIT_COUNT = 1 << 24;
+
+  /** Testing a key takes as long as counting this many documents. */
+  private static final int MATCHES_PER_TEST = 16;
 
   private final FieldSource source;
   private final JsonNode include;
@@ -76,9 +82,19 @@ final class IncludedTerms {
     }
     Set<Object> included = parseValues(field, include, shard);
     Set<Object> excluded = parseValues(field, exclude, shard);
-    long[] candidates = shard.listDistinctKeys(keys);
+    long span = keys.getMaxKey() - keys.getMinKey();
+    boolean isNarrow =
+        keys.getMinKey() <= keys.getMaxKey()
+            && span >= 0
+            && span < Math.min(MAX_BIT_COUNT, shard.getMatchCount() * Long.SIZE);
+    // With many matches per key, testing every key costs less than finding those that occur.
+    long[] candidates =
+        isNarrow && span < shard.getMatchCount() / MATCHES_PER_TEST
+            ? LongStream.rangeClosed(keys.getMinKey(), keys.getMaxKey()).toArray()
+            : shard.listDistinctKeys(keys);
     shard.getBudget().reserveBytes(3L * Long.BYTES * candidates.length);
     var accepted = new LongHashSet();
+    long[] words = isNarrow ? new long[(int) (span >>> 6) + 1] : null;
     var encoded = new ByteWriter(Long.SIZE);
     for (int i = 0; i < candidates.length; i++) {
       if (i % ColumnValues.BATCH_SIZE == 0) {
@@ -93,9 +109,13 @@ final class IncludedTerms {
           && !excluded.contains(value)
           && acceptsText(value.toString())) {
         accepted.add(candidates[i]);
+        if (words != null) {
+          long bit = candidates[i] - keys.getMinKey();
+          words[(int) (bit >>> 6)] |= 1L << bit;
+        }
       }
     }
-    return new AcceptedKeys(keys, accepted);
+    return new AcceptedKeys(keys, accepted, words);
   }
 
   private boolean acceptsText(String text) {
@@ -125,7 +145,10 @@ final class IncludedTerms {
             RegularExpressions.compilePattern(option, value.asString(), RegExp.ALL, 0));
   }
 
-  private record AcceptedKeys(KeySource source, LongHashSet accepted) implements KeySource {
+  /** {@code words} has a bit for each accepted key, counted from the lowest possible one. */
+  @SuppressWarnings("ArrayRecordComponent") // The record is never compared.
+  private record AcceptedKeys(KeySource source, LongHashSet accepted, long @Nullable [] words)
+      implements KeySource {
     @Override
     public long getMinKey() {
       return source.getMinKey();
@@ -143,14 +166,27 @@ final class IncludedTerms {
       return (batch, keys) -> {
         reader.readKeys(batch, all);
         long[] allKeys = all.getKeys();
-        int[] rows = all.getRows();
-        keys.clear();
-        for (int i = 0; i < all.getCount(); i++) {
-          if (accepted.contains(allKeys[i])) {
-            keys.addKey(rows == null ? i : rows[i], allKeys[i], budget);
-          }
+        int[] rows = Objects.requireNonNullElse(all.getRows(), ColumnValues.IDENTITY_ROWS);
+        int[] keptRows = keys.resetToList(all.getCount(), budget);
+        long[] keptKeys = keys.getKeys();
+        long minKey = source.getMinKey();
+        int keptCount = 0;
+        for (int i = 0, count = all.getCount(); i < count; i++) {
+          long key = allKeys[i];
+          keptKeys[keptCount] = key;
+          keptRows[keptCount] = rows[i];
+          keptCount +=
+              words != null
+                  ? (int) (words[(int) ((key - minKey) >>> 6)] >>> (key - minKey)) & 1
+                  : accepted.contains(key) ? 1 : 0;
         }
+        keys.truncate(keptCount);
       };
+    }
+
+    @Override
+    public boolean hasOrderedKeys() {
+      return source.hasOrderedKeys();
     }
 
     @Override

@@ -69,7 +69,10 @@ final class NumberCounter {
 
   /** Returns the counts so far. */
   Distribution getResult() {
-    countSample();
+    if (sample != null) {
+      sortSample(sample);
+      sample = null;
+    }
     flushTable();
     if (cells.length > 0) {
       long[] keys = new long[cells.length];
@@ -89,11 +92,24 @@ final class NumberCounter {
   private void addToSample(long[] numbers, long bits) {
     numbers[sampleSize++] = bits;
     if (sampleSize == MAX_TABLE_SIZE) {
-      var _ = tryMoveToCells(numbers);
-      countSample();
+      if (tryMoveToCells(numbers)) {
+        countSample();
+      } else {
+        sortSample(numbers);
+      }
     } else if (sampleSize == numbers.length) {
       sample = growSample(numbers, Math.min(4 * sampleSize, MAX_TABLE_SIZE));
     }
+  }
+
+  /** Nearly distinct numbers are sorted faster than they are hashed. */
+  private void sortSample(long[] numbers) {
+    Arrays.sort(numbers, 0, sampleSize);
+    long[] counts = new long[sampleSize];
+    Arrays.fill(counts, 1);
+    result.addCounts(numbers, counts, sampleSize, shift, budget);
+    shift = result.getDroppedBitCount();
+    sampleSize = 0;
   }
 
   private long[] growSample(long[] numbers, int length) {

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.common;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.segment.encoding.ReadTrial;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
@@ -33,6 +34,7 @@ public final class SearchBudget extends ReadTrial implements AutoCloseable {
   private long trialEndNanos;
 
   private long spareBytes;
+  private @Nullable ShardSnapshot snapshot;
   private volatile boolean closed;
 
   /** Creates a budget outside a node, which limits only the time. */
@@ -69,9 +71,24 @@ public final class SearchBudget extends ReadTrial implements AutoCloseable {
               check.run();
               return isCancelled();
             });
+    child.snapshot = snapshot;
     child.trialThread = trialThread;
     child.trialEndNanos = trialEndNanos;
     return child;
+  }
+
+  /** Like {@link #createChild()}, for the search of one shard. */
+  public SearchBudget createShardChild(ShardSnapshot shard) {
+    SearchBudget child = createChild();
+    child.snapshot = shard;
+    return child;
+  }
+
+  /**
+   * Returns the shard of {@link #createShardChild}, under which readers of its segments may cache.
+   */
+  @Nullable ShardSnapshot findSnapshot() {
+    return snapshot;
   }
 
   /** Takes over the heap of {@code child}, whose results outlive it. */

@@ -18,6 +18,7 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.hit.SortSource.ValueReader;
+import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ConvoyException;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -287,6 +289,46 @@ public final class HitPlan {
         ranked = openRanked(limits);
       }
       return ranked.collectBatch(batch, reverses, _ -> queue);
+    }
+
+    /** Like {@link #collectBatch} for all of {@code matches}. It must be the only call. */
+    public void collectSet(DocumentSet matches, HitQueue queue) throws IOException {
+      int windowSize = request.getWindowSize();
+      var batch = new DocumentBatch();
+      if (matches.getCount() > 2 * windowSize + MIN_TIE_BATCH_SIZE
+          && collapseField == null
+          && !hasPreviousPage()
+          && sources.getFirst().hasDistinctRanks(reader)) {
+        HitRanks ranks = sources.getFirst().openRanks(reader, scores, budget);
+        long[] values = new long[Math.min(matches.getCount(), ColumnValues.BATCH_SIZE)];
+        // The heap keeps its largest elements, so it gets the complements.
+        var heap = new LongHeap(windowSize);
+        matches.visitBatches(
+            0,
+            Integer.MAX_VALUE,
+            batch,
+            part -> {
+              budget.checkDeadline();
+              ranks.readRanks(part, HitRanks.NO_LIMIT, values);
+              for (int i = 0; i < part.getCount(); i++) {
+                heap.insertWithOverflow(
+                    ~(values[i] == HitRanks.NO_RANK ? HitRanks.LAST_RANK : values[i]));
+              }
+            });
+        var limits = new RankLimits();
+        limits.growTo(1);
+        ranked = openRanked(limits);
+        limits.firstLimits[0] =
+            ~heap.top() >= HitRanks.LAST_RANK - 1 ? HitRanks.NO_LIMIT : ~heap.top() + 1;
+      }
+      matches.visitBatches(
+          0,
+          Integer.MAX_VALUE,
+          batch,
+          part -> {
+            budget.checkDeadline();
+            var _ = collectBatch(part, false, queue);
+          });
     }
 
     /**

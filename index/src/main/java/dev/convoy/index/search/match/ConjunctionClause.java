@@ -16,7 +16,7 @@ final class ConjunctionClause implements SegmentClause {
   private static final int FILTER_COST = 5;
 
   /** Opening a block of a column for a filter costs as much as scanning this many values. */
-  private static final int BLOCK_COST = 300;
+  private static final int BLOCK_COST = 100;
 
   /** Combining windows of this many documents costs as much as scanning one value. */
   private static final int WINDOW_COST_DIVISOR = 32;

@@ -1,6 +1,7 @@
 package dev.convoy.index.search.match;
 
 import dev.convoy.index.engine.column.ValuePredicate;
+import dev.convoy.index.search.query.PhrasePrefixQuery;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -158,6 +159,17 @@ sealed interface Filter {
     public @Nullable SegmentClause open(SnapshotSearcher searcher, SegmentRange range)
         throws IOException {
       return PhraseClause.open(searcher, query, range);
+    }
+  }
+
+  /** A phrase whose last terms depend on the shard. */
+  record PhrasePrefix(PhrasePrefixQuery query) implements Filter {
+    @Override
+    public @Nullable SegmentClause open(SnapshotSearcher searcher, SegmentRange range)
+        throws IOException {
+      return searcher
+          .computeOnce(this, Filter.class, () -> FilterBuilder.buildFilter(searcher.rewrite(query)))
+          .open(searcher, range);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.convoy.index.search.match;
 
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.query.ExistsQuery;
+import dev.convoy.index.search.query.PhrasePrefixQuery;
 import dev.convoy.index.search.query.ValueQuery;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
@@ -66,6 +68,10 @@ final class FilterBuilder {
           new Filter.AnyTerm(term.getTerm().field(), List.of(term.getTerm().bytes()));
       case ValueQuery values -> new Filter.AnyValue(values.getField(), values.getPredicate());
       case PhraseQuery phrase when PhraseClause.supports(phrase) -> new Filter.Phrase(phrase);
+      case PhrasePrefixQuery prefix -> new Filter.PhrasePrefix(prefix);
+      case MultiPhraseQuery phrase when !PhraseClause.listVariants(phrase).isEmpty() ->
+          new Filter.Or(
+              PhraseClause.listVariants(phrase).stream().<Filter>map(Filter.Phrase::new).toList());
       case ExistsQuery exists -> new Filter.Exists(exists.getField());
       default -> {
         MultiTermQuery terms = findTermsQuery(query);

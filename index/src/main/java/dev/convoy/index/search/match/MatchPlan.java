@@ -124,12 +124,33 @@ public final class MatchPlan {
       throws IOException {
     List<Filter> children = new ArrayList<>(filter.children());
     children.removeIf(
-        child -> child instanceof Filter.AnyTerm any && ranking.coversAlternatives(any));
+        child ->
+            child instanceof Filter.AnyTerm any
+                ? ranking.coversAlternatives(any)
+                : child instanceof Filter.Or fields && ranking.coversFields(fields));
     return openSegment(
         searcher, range, checksTime, new Filter.And(children), ranking.openClause(), false);
   }
 
-  /** Like {@link #openSegment}, for the documents with a value of the listed {@code ranks}. */
+  /**
+   * Returns a range that the only value in {@code column} of every match lies in, if the query has
+   * one.
+   */
+  public ValuePredicate.@Nullable Range findRequiredRange(Column column) {
+    for (Filter child : filter.children()) {
+      if (child instanceof Filter.AnyValue(String field, ValuePredicate.Range range)
+          && field.equals(column.name())
+          && column.documents().isSingleValued()) {
+        return range;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Like {@link #openSegment}, for the documents with a value of the listed {@code ranks}, which
+   * lie in {@link #findRequiredRange}.
+   */
   public @Nullable SegmentMatches openRanks(
       SnapshotSearcher searcher,
       SegmentRange range,
@@ -139,7 +160,13 @@ public final class MatchPlan {
       throws IOException {
     ValueOrder order = Objects.requireNonNull(column.findValueOrder());
     DocumentSet candidates = ValueClause.collectRanks(column, order, List.of(ranks), range);
-    return openSegment(searcher, range, checksTime, filter, candidates.toClause(), false);
+    List<Filter> children = new ArrayList<>(filter.children());
+    ValuePredicate required = findRequiredRange(column);
+    if (required != null) {
+      children.remove(new Filter.AnyValue(column.name(), required));
+    }
+    return openSegment(
+        searcher, range, checksTime, new Filter.And(children), candidates.toClause(), false);
   }
 
   /** Like {@link #openSegment}, for the documents with one of {@code count} consecutive terms. */
@@ -165,6 +192,7 @@ public final class MatchPlan {
 
   private static boolean hasPhrase(Filter node) {
     return node instanceof Filter.Phrase
+        || node instanceof Filter.PhrasePrefix
         || node.listChildren().stream().anyMatch(MatchPlan::hasPhrase);
   }
 
@@ -270,7 +298,8 @@ public final class MatchPlan {
   private static long estimateKeyBytes(Filter node) {
     long byteCount =
         switch (node) {
-          case Filter.General _, Filter.Phrase _, Filter.ManyTerms _ -> MAX_KEY_BYTES;
+          case Filter.General _, Filter.Phrase _, Filter.PhrasePrefix _, Filter.ManyTerms _ ->
+              MAX_KEY_BYTES;
           case Filter.AnyValue(_, Area _) -> MAX_KEY_BYTES;
           case Filter.AnyValue(_, ValuePredicate.AnyOf set) ->
               NODE_KEY_BYTES + (long) Long.BYTES * set.ascending().length;

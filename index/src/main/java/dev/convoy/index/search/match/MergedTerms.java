@@ -11,7 +11,6 @@ import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import java.util.function.ToLongFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.CollectionTerminatedException;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
 import org.jspecify.annotations.Nullable;
@@ -111,21 +111,7 @@ public final class MergedTerms {
 
   /** Returns the number of terms below {@code term}, which is known to be at least {@code from}. */
   public int countBelow(BytesRef term, int from) {
-    int low = from;
-    int high = from;
-    for (int step = 1; high < getCount() && isBelow(high, term); step <<= 1) {
-      low = high + 1;
-      high = (int) Math.min((long) high + step, getCount());
-    }
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (isBelow(middle, term)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return PatternSearch.countBelow(this::readTerm, term, from, getCount());
   }
 
   /** Returns the ascending ordinals of those of the ascending {@code members} that are present. */
@@ -143,18 +129,58 @@ public final class MergedTerms {
 
   /** Returns the ascending ordinals of the terms that match. */
   int[] findMatches(PatternQuery pattern, SearchBudget budget) {
-    return new PatternSearch(this, bytes, offsets, pattern).findMatches(budget);
+    byte[] literal = pattern.getLiteral();
+    PatternSearch.Cursor cursor =
+        new PatternSearch.Cursor() {
+          @Override
+          public BytesRef readTerm(int ordinal) {
+            return MergedTerms.this.readTerm(ordinal);
+          }
+
+          @Override
+          public int skipTerms(int from, int to) {
+            return skipToLiteral(literal, from, to);
+          }
+        };
+    return new PatternSearch(pattern).findMatches(getCount(), () -> cursor, budget);
   }
 
-  private boolean isBelow(int ordinal, BytesRef term) {
-    return Arrays.compareUnsigned(
-            bytes,
-            offsets[ordinal],
-            offsets[ordinal + 1],
-            term.bytes,
-            term.offset,
-            term.offset + term.length)
-        < 0;
+  /** Returns an ordinal from {@code from} to {@code to}, before which no term has the literal. */
+  private int skipToLiteral(byte[] literal, int from, int to) {
+    int ordinal = from;
+    int end =
+        literal.length == 0
+            ? 0
+            : findCandidate(literal, offsets[from], offsets[to]) + literal.length;
+    while (ordinal < to && offsets[ordinal + 1] < end) {
+      ordinal++;
+    }
+    return ordinal;
+  }
+
+  /**
+   * Returns a position from {@code from} on before which {@code literal} does not start. It
+   * compares the first, the middle and the last byte at eight positions at once.
+   */
+  private int findCandidate(byte[] literal, int from, int end) {
+    long ones = 0x0101010101010101L;
+    int middle = literal.length / 2;
+    int last = literal.length - 1;
+    long firstBytes = ones * (literal[0] & 0xFF);
+    long middleBytes = ones * (literal[middle] & 0xFF);
+    long lastBytes = ones * (literal[last] & 0xFF);
+    int position = from;
+    for (; position + last + Long.BYTES <= end; position += Long.BYTES) {
+      long differences =
+          ((long) BitUtil.VH_LE_LONG.get(bytes, position) ^ firstBytes)
+              | ((long) BitUtil.VH_LE_LONG.get(bytes, position + middle) ^ middleBytes)
+              | ((long) BitUtil.VH_LE_LONG.get(bytes, position + last) ^ lastBytes);
+      long zeroBytes = (differences - ones) & ~differences & (ones << 7);
+      if (zeroBytes != 0) {
+        return position + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
+      }
+    }
+    return position;
   }
 
   private MergedTerms copyWithCount(long count) {

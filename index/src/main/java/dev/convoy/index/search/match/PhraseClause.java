@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRef;
@@ -23,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * removes those at which it is missing. Positions are read only for documents that have both terms.
  */
 final class PhraseClause implements SegmentClause {
-  /** Bounds the buffers. */
+  // These bound the buffers.
   private static final int MAX_LENGTH = 32;
+  private static final int MAX_VARIANT_COUNT = 64;
 
   private static final int BATCH_SIZE = ColumnValues.BATCH_SIZE;
 
@@ -53,13 +55,38 @@ final class PhraseClause implements SegmentClause {
   /** Counts the occurrences in ascending batches of documents. */
   @FunctionalInterface
   interface Counter {
-    void countOccurrences(int[] docs, int count, int[] frequencies);
+    void addOccurrences(int[] docs, int count, int[] frequencies);
   }
 
   static boolean supports(PhraseQuery phrase) {
     return phrase.getSlop() == 0
         && phrase.getTerms().length > 0
         && phrase.getTerms().length <= MAX_LENGTH;
+  }
+
+  /**
+   * Returns one phrase per last term of {@code phrase}, or none if it has a slop or other
+   * alternatives.
+   */
+  static List<PhraseQuery> listVariants(MultiPhraseQuery phrase) {
+    Term[][] slots = phrase.getTermArrays();
+    int last = slots.length - 1;
+    if (phrase.getSlop() > 0
+        || slots.length > MAX_LENGTH
+        || slots[last].length > MAX_VARIANT_COUNT
+        || Arrays.stream(slots, 0, last).anyMatch(slot -> slot.length > 1)) {
+      return List.of();
+    }
+    return Arrays.stream(slots[last])
+        .map(
+            lastTerm -> {
+              var builder = new PhraseQuery.Builder();
+              for (int slot = 0; slot <= last; slot++) {
+                builder.add(slot == last ? lastTerm : slots[slot][0], phrase.getPositions()[slot]);
+              }
+              return builder.build();
+            })
+        .toList();
   }
 
   /** Returns null if the segment lacks a term. */
@@ -102,7 +129,7 @@ final class PhraseClause implements SegmentClause {
     Counter counter = openCounter(false);
     return (docs, count) -> {
       int[] occurrenceCounts = new int[count];
-      counter.countOccurrences(docs, count, occurrenceCounts);
+      counter.addOccurrences(docs, count, occurrenceCounts);
       int matchCount = 0;
       for (int i = 0; i < count; i++) {
         docs[matchCount] = docs[i];
@@ -118,11 +145,11 @@ final class PhraseClause implements SegmentClause {
     return (docs, count, target) -> {
       if (areMatches && frequencies.covers(range.leaf(), docs[0], docs[count - 1])) {
         for (int i = 0; i < count; i++) {
-          target[i] = frequencies.getFrequency(docs[i]);
+          target[i] += frequencies.getFrequency(docs[i]);
         }
         return;
       }
-      Arrays.fill(target, 0, count, 0);
+
       for (int from = 0, to; from < count; from = to) {
         to = Words.findWindowEnd(docs, from, count);
         matcher.countInWindow(docs, from, to, target);

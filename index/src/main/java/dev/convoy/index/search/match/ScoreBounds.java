@@ -5,6 +5,8 @@ import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,54 @@ public final class ScoreBounds {
     return terms;
   }
 
+  /**
+   * Returns lists of terms. A score is at most the constant, the sum of one list, and {@link
+   * #getOtherWeight} times that of the others.
+   */
+  List<List<TermScore>> listAlternatives() {
+    return findRoot() instanceof ScoreTree.Best best && best.tieBreaker() < 1
+        ? best.children().stream().map(child -> new ScoreBounds(searcher, child).terms).toList()
+        : List.of(terms);
+  }
+
+  float getOtherWeight() {
+    return findRoot() instanceof ScoreTree.Best best ? best.tieBreaker() : 1;
+  }
+
+  /**
+   * Returns whether the tree rejects the documents without {@code term}, and another term is rarer.
+   */
+  boolean isRequiredAndFrequent(Term term) {
+    return requiresTerm(tree, term)
+        && terms.stream()
+            .anyMatch(
+                other ->
+                    requiresTerm(tree, other.term())
+                        && searcher.getDocFreq(other.term()) < searcher.getDocFreq(term));
+  }
+
+  private static boolean requiresTerm(ScoreTree node, Term term) {
+    return node instanceof ScoreTree.Sum sum
+        ? sum.required().stream().anyMatch(child -> requiresTerm(child, term))
+        : node instanceof TermScore scored && scored.term().equals(term);
+  }
+
+  /** Returns the node that has all terms, below any sums that only add constants. */
+  private ScoreTree findRoot() {
+    ScoreTree node = tree;
+    while (node instanceof ScoreTree.Sum sum) {
+      List<ScoreTree> scored =
+          Stream.concat(sum.required().stream(), sum.optional().stream())
+              .filter(child -> !(child instanceof ScoreTree.Constant))
+              .toList();
+      if (scored.size() != 1) {
+        break;
+      }
+      node = scored.getFirst();
+    }
+    return node;
+  }
+
   double getConstant() {
     return constant;
   }
@@ -91,6 +141,7 @@ public final class ScoreBounds {
       case ScoreTree.PhraseScore phrase -> {
         isExact = false;
         terms.addAll(phrase.terms());
+        constant += phrase.terms().isEmpty() ? phrase.computeMaxScore(_ -> 0) : 0;
       }
     }
   }

@@ -4,6 +4,7 @@ import dev.convoy.index.search.query.DeferredQuery;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -15,6 +16,7 @@ import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
@@ -77,13 +79,18 @@ sealed interface ScoreTree {
    * A phrase has the sum of the weights of its {@code terms}, and occurs no more often than any of
    * them.
    *
-   * @param isCertain whether every match of the query has it
+   * @param variants their occurrences add up
+   * @param terms empty if there are several variants
+   * @param isCertain whether every match of the query has the only variant
    */
-  record PhraseScore(PhraseQuery query, SimScorer scorer, List<TermScore> terms, boolean isCertain)
+  record PhraseScore(
+      List<PhraseQuery> variants, SimScorer scorer, List<TermScore> terms, boolean isCertain)
       implements ScoreTree {
     @Override
     public float computeMaxScore(ToDoubleFunction<TermScore> termMaximums) {
-      return (float) (terms.stream().mapToDouble(termMaximums).sum() * ScoreBounds.ROUNDING_MARGIN);
+      return terms.isEmpty()
+          ? scorer.score(Float.MAX_VALUE, 1)
+          : (float) (terms.stream().mapToDouble(termMaximums).sum() * ScoreBounds.ROUNDING_MARGIN);
     }
   }
 
@@ -148,7 +155,16 @@ sealed interface ScoreTree {
         }
         yield scorer == null
             ? Constant.NO_MATCH
-            : new PhraseScore(phrase, scorer, terms, isCertain);
+            : new PhraseScore(List.of(phrase), scorer, terms, isCertain);
+      }
+      case MultiPhraseQuery phrase when !PhraseClause.listVariants(phrase).isEmpty() -> {
+        SimScorer scorer =
+            searcher.findSimScorer(
+                boost,
+                Arrays.stream(phrase.getTermArrays()).flatMap(Arrays::stream).toArray(Term[]::new));
+        yield scorer == null
+            ? Constant.NO_MATCH
+            : new PhraseScore(PhraseClause.listVariants(phrase), scorer, List.of(), false);
       }
       case MatchNoDocsQuery _ -> Constant.NO_MATCH;
       case MatchAllDocsQuery _, ConstantScoreQuery _, DeferredQuery _ ->

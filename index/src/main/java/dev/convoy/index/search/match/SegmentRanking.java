@@ -6,15 +6,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.Term;
 import org.jspecify.annotations.Nullable;
 
 /** Scores those matches of one segment that can enter a queue of the best scores. */
 public final class SegmentRanking implements Scores {
   private final ScoreBounds bounds;
   private final float maxScore;
+  private final boolean hasAlternatives;
 
-  /** By descending maximum score. */
+  /** By alternative, and then by descending maximum score. */
   private final List<TermBound> terms = new ArrayList<>();
 
   // The state of the current range.
@@ -35,23 +38,34 @@ public final class SegmentRanking implements Scores {
   private SegmentRanking(SegmentRanking other) {
     bounds = other.bounds;
     maxScore = other.maxScore;
+    hasAlternatives = other.hasAlternatives;
     terms.addAll(other.terms);
   }
 
   public SegmentRanking(ScoreBounds bounds, LeafReader reader) {
     this.bounds = bounds;
 
-    for (ScoreTree.TermScore term : bounds.listTerms()) {
-      TermBound bound = TermBound.open(term, reader);
-      if (bound != null) {
-        terms.add(bound);
+    List<List<TermBound>> alternatives =
+        bounds.listAlternatives().stream()
+            .map(
+                alternative ->
+                    alternative.stream()
+                        .flatMap(term -> Stream.ofNullable(TermBound.open(term, reader)))
+                        .sorted(Comparator.comparingDouble(term -> -term.maxScore))
+                        .toList())
+            .toList();
+    alternatives.forEach(terms::addAll);
+    hasAlternatives = alternatives.size() > 1;
+    for (List<TermBound> alternative : alternatives) {
+      double sum =
+          bounds.getConstant()
+              + (hasAlternatives
+                  ? bounds.getOtherWeight() * (sumMaxScores(terms) - sumMaxScores(alternative))
+                  : 0);
+      for (TermBound term : alternative.reversed()) {
+        term.remainingScore = sum;
+        sum += term.maxScore;
       }
-    }
-    terms.sort(Comparator.comparingDouble(term -> -term.maxScore));
-    double sum = bounds.getConstant();
-    for (TermBound term : terms.reversed()) {
-      term.remainingScore = sum;
-      sum += term.maxScore;
     }
     maxScore =
         bounds
@@ -94,7 +108,9 @@ public final class SegmentRanking implements Scores {
     // The frequencies of a required phrase are known, and bound the scores better than its terms
     // do.
     int competitiveCount =
-        getConstant() >= minBound || bounds.getTree() instanceof ScoreTree.PhraseScore
+        getConstant() >= minBound
+                || hasAlternatives
+                || bounds.getTree() instanceof ScoreTree.PhraseScore
             ? count
             : Objects.requireNonNull(filter).retainFrom(minBound, docs, count);
     return competitiveCount == 0
@@ -111,14 +127,31 @@ public final class SegmentRanking implements Scores {
     return new CompetitiveClause(this, terms, Objects.requireNonNull(range));
   }
 
-  /** Returns whether {@link #openClause} is at least as selective as {@code alternatives}. */
+  /**
+   * Returns whether {@link #openClause} and the scorer make testing {@code alternatives} needless.
+   */
   boolean coversAlternatives(Filter.AnyTerm alternatives) {
+    if (alternatives.terms().size() == 1
+        && bounds.isRequiredAndFrequent(
+            new Term(alternatives.field(), alternatives.terms().getFirst()))) {
+      return true;
+    }
+    return coversFields(new Filter.Or(List.of(alternatives)));
+  }
+
+  /** Like {@link #coversAlternatives}, for terms of several fields. */
+  boolean coversFields(Filter.Or alternatives) {
     return getConstant() < getMinBound()
+        && !bounds.listTerms().isEmpty()
         && bounds.listTerms().stream()
             .allMatch(
                 scored ->
-                    scored.term().field().equals(alternatives.field())
-                        && alternatives.terms().contains(scored.term().bytes()));
+                    alternatives.children().stream()
+                        .anyMatch(
+                            child ->
+                                child instanceof Filter.AnyTerm any
+                                    && any.field().equals(scored.term().field())
+                                    && any.terms().contains(scored.term().bytes())));
   }
 
   double getConstant() {
@@ -128,6 +161,10 @@ public final class SegmentRanking implements Scores {
   /** Returns the smallest bound of a document that must be scored. */
   float getMinBound() {
     return bounds.toMinBound(getMinScore());
+  }
+
+  private static double sumMaxScores(List<TermBound> summed) {
+    return summed.stream().mapToDouble(term -> term.maxScore).sum();
   }
 
   private float getMinScore() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRef;
@@ -148,14 +149,17 @@ final class SegmentScorer implements DocumentFilter, Scores {
   }
 
   private Node openPhrase(ScoreTree.PhraseScore phrase) throws IOException {
-    PhraseClause clause = PhraseClause.open(searcher, phrase.query(), range);
-    if (clause == null) {
-      return this::matchNothing;
+    List<PhraseClause.Counter> counters = new ArrayList<>();
+    for (PhraseQuery variant : phrase.variants()) {
+      PhraseClause clause = PhraseClause.open(searcher, variant, range);
+      if (clause != null) {
+        counters.add(clause.openCounter(phrase.isCertain()));
+      }
     }
-    PhraseClause.Counter counter = clause.openCounter(phrase.isCertain());
     return target -> {
-      counter.countOccurrences(docs, count, scratch);
-      scoreFrequencies(phrase.scorer(), phrase.query().getField(), target);
+      Arrays.fill(scratch, 0, count, 0);
+      counters.forEach(counter -> counter.addOccurrences(docs, count, scratch));
+      scoreFrequencies(phrase.scorer(), phrase.variants().getFirst().getField(), target);
     };
   }
 

@@ -33,7 +33,7 @@ record TermIds(int first, int count, int @Nullable [] listed) {
   private static final int MIN_MERGED_SET_SIZE = 256;
 
   /** Looking a term up in a segment costs about as much as merging this many terms. */
-  private static final int READS_PER_LOOKUP = 4;
+  private static final int READS_PER_LOOKUP = 16;
 
   /** About what the seeks of a fuzzy term cost in a segment. */
   private static final int READS_PER_ANCHORED_PATTERN = 8_192;
@@ -147,6 +147,15 @@ record TermIds(int first, int count, int @Nullable [] listed) {
             upper == null ? (int) terms.size() : countBelow(terms, upper, bounds.includesUpper()),
             range);
       }
+      case PatternQuery pattern
+          when pattern.getCompiled().type == CompiledAutomaton.AUTOMATON_TYPE.NORMAL
+              && !ColumnValues.isTail(range.leaf().reader()) ->
+          ids.add(
+              new PatternSearch(pattern)
+                  .findMatches(
+                      index.getStatistics().termCount(),
+                      () -> index.openTermReader()::readTerm,
+                      range.budget()));
       default -> {
         TermsEnum matches = query.getTermsEnum(terms);
         while (matches.next() != null) {

@@ -73,7 +73,10 @@ final class TermsClause implements SegmentClause {
 
   @Override
   public DocumentFilter openFilter(long candidateCount) throws IOException {
-    if (hasKeywordColumn()) {
+    if (hasKeywordColumn()
+        && (ids.count() > 1
+            || column.documents().isSingleValued()
+            || ColumnValues.isTail(range.leaf().reader()))) {
       return range.openValueFilter(column.name(), ids.toPredicate(range.budget()));
     }
     if (ids.count() > MAX_CURSOR_COUNT) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * A phrase whose last token is a prefix. It expands to terms of live documents only, so that all
  * copies agree whatever they have merged.
  */
-final class PhrasePrefixQuery extends Query {
+public final class PhrasePrefixQuery extends Query {
   private final Phrase phrase;
 
   private record Phrase(
@@ -76,6 +76,11 @@ final class PhrasePrefixQuery extends Query {
 
   @Override
   public Query rewrite(IndexSearcher searcher) throws IOException {
+    return ((SnapshotSearcher) searcher)
+        .computeOnce(this, Query.class, () -> expandPrefix(searcher));
+  }
+
+  private Query expandPrefix(IndexSearcher searcher) throws IOException {
     var prefix = new BytesRef(phrase.tokens.getLast());
     var expansions = new TreeSet<Term>();
     for (LeafReaderContext leaf : searcher.getIndexReader().leaves()) {
