@@ -20,6 +20,7 @@ STREAM_COUNT, GENERATION_COUNT, BULKS_PER_GENERATION = 12, 24, 3
 PARCEL_BULK_COUNT, PARCEL_STEP_MS = 400, 100
 ORDER_BULK_COUNT, ORDER_STEP_MS, PRODUCT_COUNT = 400, 150, 40_000
 SECURITY_BULK_COUNT, SECURITY_STEP_MS, USER_COUNT = 600, 100, 30_000
+METRIC_BULK_COUNT, METRIC_STEP_MS, POD_COUNT = 500, 120, 2500
 CUSTOMER_COUNT, TAG_COUNT = 200_000, 300
 SERVICES = "gateway booking tracking billing routing customs labels rating search audit notify export".split()
 STATUSES = [200] * 80 + [304] * 9 + [404] * 5 + [302] * 3 + [400, 500, 503]
@@ -172,6 +173,27 @@ def generate_security(_stream: int, _generation: int, bulk_index: int) -> Iterat
         yield json.dumps(document, separators=(",", ":"))
 
 
+def format_pod(serial: int) -> str:
+    return f"{SERVICES[serial % 12]}-{serial * 7919 % 65_521:04x}"
+
+
+def generate_metrics(_stream: int, _generation: int, bulk_index: int) -> Iterator[str]:
+    """Pods report in turn. Has counters that rise, noisy gauges, an array of samples, and rare events with a text."""
+    generator = random.Random(f"metrics {bulk_index}")
+    draw = generator.random
+    for serial in range(bulk_index * BULK_SIZE, (bulk_index + 1) * BULK_SIZE):
+        pod, turn = serial % POD_COUNT, serial // POD_COUNT
+        document = {
+            "@timestamp": START_MS + serial * METRIC_STEP_MS + int(METRIC_STEP_MS * draw()), "pod": format_pod(pod), "node": f"n{pod * 31 % 180:03}",
+            "namespace": SERVICES[pod % 12], "region": ["eu", "us", "ap"][pod % 7 % 3], "version": f"1.{(turn + pod) // 200}.{pod % 3}",
+            "cpu": min(1.0, (pod % 50 / 100 + 0.05) * math.exp(generator.gauss(0, 0.3))), "memory": 2**26 * (1 + pod % 40) + int(2**24 * draw()),
+            "requests": turn * (10 + pod % 90) + int(9 * draw()), "load": round(8 * draw() ** 2, 2), "is_ready": draw() < 0.98,
+            "latencies": [round(math.exp(5 * draw()), 1) for _ in range(int(5 * draw()))], "flags": sorted({f"f{int(12 * draw() ** 2)}" for _ in range(2)})}
+        if draw() < 0.05:
+            document.update(event=draw_words(generator, 4 + int(12 * draw())), restarts=int(30 * draw() ** 3), trace=f"{generator.getrandbits(64):016x}")
+        yield json.dumps(document, separators=(",", ":"))
+
+
 LOG_FIELD_TYPES = {"@timestamp": "date", "service": "keyword", "host": "keyword", "path": "keyword", "session": "keyword",
                    "client_ip": "ip", "status": "integer", "bytes": "long", "duration": "double", "message": "text"}
 DATA_SETS = {
@@ -194,4 +216,8 @@ DATA_SETS = {
                          "labels.team": "keyword", "labels.tier": "keyword", "source.ip": "ip", "source.port": "integer", "bytes": "long",
                          "nanos": "long", "target.ip": "ip", "target.port": "integer", "url": "keyword", "user": "keyword", "command": "text",
                          "rules": "keyword"}, "host", ["security"], 1, SECURITY_BULK_COUNT, generate_security),
+    "metrics": DataSet({"@timestamp": "date", "pod": "keyword", "node": "keyword", "namespace": "keyword", "region": "keyword", "version": "keyword",
+                        "cpu": "double", "memory": "long", "requests": "long", "load": "half_float", "is_ready": "boolean", "latencies": "float",
+                        "flags": "keyword", "event": "text", "restarts": "short", "trace": "keyword"},
+                       "pod", ["metrics"], 1, METRIC_BULK_COUNT, generate_metrics),
 }

@@ -7,6 +7,7 @@ from builders import (COUNT_ONLY, NEWEST_FIRST, Literals, Search, build_distinct
                       build_search, build_terms, build_timeline, nest_aggregation)
 from client import Json
 from data_sets import CUSTOMER_COUNT, HOUR_MS, SERVICES, format_customer, format_shipment
+from metric_shapes import METRIC_SHAPES
 from order_shapes import ORDER_SHAPES
 from security_shapes import SECURITY_SHAPES
 
@@ -135,6 +136,7 @@ SHAPES: dict[str, Callable[[Literals], Search]] = {
         "live", build_filter(v.until_now, v.service), aggs=build_terms("host", 10, build_distinct("session"))),
     **ORDER_SHAPES,
     **SECURITY_SHAPES,
+    **METRIC_SHAPES,
 }
 
 

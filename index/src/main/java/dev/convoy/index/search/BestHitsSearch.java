@@ -45,6 +45,7 @@ record BestHitsSearch(
   static final int MIN_RANGE_SIZE = 2_048;
 
   private static final int GROWTH_FACTOR = 4;
+  private static final int MAX_OLDEST_BLOCK_COUNT = 8;
 
   /** Reading the sort value of a candidate that is far from the previous one, and of a near one. */
   private static final int FAR_READ_COST = 100;
@@ -101,6 +102,10 @@ record BestHitsSearch(
       }
       return true;
     }
+    // Each step would read the phrase's postings again.
+    if (plan.matches().hasPhrase()) {
+      return false;
+    }
     HitBounds bounds = plan.hits().openBounds(searcher, range.leaf().reader(), score);
     Column termColumn = bounds.findTermColumn();
     if (termColumn != null) {
@@ -131,7 +136,10 @@ record BestHitsSearch(
     if (spread >= maxRankCount) {
       return false;
     }
-    var limits = new RankSlices.Limits(2 * spread, 4 * maxRankCount);
+    // With several clauses, fewer candidates match and each slice costs more.
+    var limits =
+        new RankSlices.Limits(
+            2 * spread, 4 * maxRankCount / Math.max(1, plan.matches().countClauses()));
     if (column == null) {
       return score != null && tryCollectBySeqNo(bounds, score, limits);
     }
@@ -243,12 +251,57 @@ record BestHitsSearch(
         || plan.matches().findRequiredRange(column) != null) {
       return false;
     }
+    if (limits.firstSize() <= 2 * ValueOrder.SEQ_NO_BLOCK_SIZE
+        && tryCollectOldestBlocks(bounds, score, column, order)) {
+      return true;
+    }
     var slices = new RankSlices(order, findRanks(order, true), false, limits);
     return tryCollectSlices(
         column,
         slices,
         false,
         () -> bounds.mayEnterQueue(score, order.findMinSeqNo(slices.getRemainingRanks()), queue));
+  }
+
+  /**
+   * Concurrent bulks put the first operations into a few blocks of ranks, far from the first one.
+   */
+  private boolean tryCollectOldestBlocks(
+      HitBounds bounds, float score, Column column, ValueOrder order) throws IOException {
+    ValueOrder.Ranks ranks = findRanks(order, true);
+    int blockSize = ValueOrder.SEQ_NO_BLOCK_SIZE;
+    int firstBlock = ranks.from() / blockSize;
+    int endBlock = Math.ceilDiv(ranks.to(), blockSize);
+    long[] minSeqNos = new long[Math.min(endBlock - firstBlock, ColumnValues.BATCH_SIZE)];
+    Objects.requireNonNull(order.minSeqNos()).copyRange(firstBlock, minSeqNos.length, minSeqNos, 0);
+    var rest = new ValueOrder.Ranks((firstBlock + minSeqNos.length) * blockSize, ranks.to());
+    for (int visitCount = 0;
+        visitCount < MAX_OLDEST_BLOCK_COUNT && ranks.getCount() > 0;
+        visitCount++) {
+      int best = 0;
+      for (int index = 1; index < minSeqNos.length; index++) {
+        best = minSeqNos[index] < minSeqNos[best] ? index : best;
+      }
+      if (minSeqNos[best] == Long.MAX_VALUE
+          || !bounds.mayEnterQueue(score, minSeqNos[best], queue)) {
+        return rest.getCount() <= 0
+            || !bounds.mayEnterQueue(score, order.findMinSeqNo(rest), queue);
+      }
+      minSeqNos[best] = Long.MAX_VALUE;
+      int from = (firstBlock + best) * blockSize;
+      var block =
+          new ValueOrder.Ranks(
+              Math.max(from, ranks.from()), Math.min(from + blockSize, ranks.to()));
+      SegmentMatches matches =
+          order.isListed(block)
+              ? plan.matches().openRanks(searcher, range, false, column, block)
+              : null;
+      if (matches == null) {
+        return false;
+      }
+      collectSlice(matches);
+    }
+    return false;
   }
 
   /**

@@ -42,6 +42,7 @@ final class ResultCache {
   private record Key(
       Object shardState,
       PlanKey plan,
+      boolean isFinal,
       List<String> aliases,
       boolean isBounded,
       long firstMillis,
@@ -91,13 +92,13 @@ final class ResultCache {
     return new ResultCache(plan, cache, planKey, keyBytes);
   }
 
-  @Nullable ShardResult findResult(ShardSnapshot snapshot, ShardLayout layout) {
-    Key key = createKey(layout);
+  @Nullable ShardResult findResult(ShardSnapshot snapshot, ShardLayout layout, boolean isFinal) {
+    Key key = createKey(layout, isFinal);
     return key == null ? null : cache.findValue(snapshot, key, ShardResult.class);
   }
 
-  void putResult(ShardSnapshot snapshot, ShardLayout layout, ShardResult result) {
-    Key key = createKey(layout);
+  void putResult(ShardSnapshot snapshot, ShardLayout layout, boolean isFinal, ShardResult result) {
+    Key key = createKey(layout, isFinal);
     if (key != null) {
       cache.putValue(
           snapshot,
@@ -107,7 +108,7 @@ final class ResultCache {
     }
   }
 
-  private @Nullable Key createKey(ShardLayout layout) {
+  private @Nullable Key createKey(ShardLayout layout, boolean isFinal) {
     Object shardState = layout.cacheKey();
     TimeBoundedQuery query = plan.query();
     return shardState == null
@@ -115,6 +116,7 @@ final class ResultCache {
         : new Key(
             shardState,
             planKey,
+            isFinal,
             plan.request().aliases().listAliases(layout.index()),
             query.isBounded(),
             Math.max(query.min(), layout.minTimestamp()),

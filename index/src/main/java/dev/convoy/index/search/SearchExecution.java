@@ -51,7 +51,13 @@ public final class SearchExecution {
   private final Map<ShardName, HitQueue.Source> shards = new HashMap<>();
   private final List<byte[]> shardAggregations = new ArrayList<>();
   private final FieldDefinitions fields = new FieldDefinitions();
+  private final boolean isFinal;
   private long matchCount;
+  private int seenShardCount;
+
+  /** The only shard that adds to the aggregations of a final result, if that is known. */
+  private @Nullable ShardTask onlyTask;
+
   private final Map<Mapping, Optional<ResultCache>> resultCaches = new HashMap<>();
   private final AtomicLong aggregationBytes = new AtomicLong();
   private final AtomicInteger aggregatedCount = new AtomicInteger();
@@ -78,13 +84,21 @@ public final class SearchExecution {
       this.layout = layout;
       this.plan = plan;
       this.cache = cache;
-      this.result = cache == null ? null : cache.findResult(snapshot, layout);
     }
   }
 
   private record ShardName(String indexName, int shard) {}
 
   public SearchExecution(SearchRequest request, SearchBudget budget) {
+    this(request, budget, false);
+  }
+
+  /**
+   * With {@code isFinal}, no other result is merged with this one. It then lacks the documents of
+   * the hits before {@code from}, and the buckets that the response cannot show.
+   */
+  public SearchExecution(SearchRequest request, SearchBudget budget, boolean isFinal) {
+    this.isFinal = isFinal;
     this.request = request;
     this.budget = budget;
     this.queue = new HitQueue(request.hits());
@@ -113,6 +127,25 @@ public final class SearchExecution {
         tasks.add(task);
       } else {
         finishShard(task, totalCount);
+      }
+    }
+    seenShardCount += batch.size();
+    if (isFinal
+        && seenShardCount == totalCount
+        && shardAggregations.isEmpty()
+        && request.targetFields() == null
+        && request.aggregations().mayKeepOnlyShownBuckets()) {
+      List<ShardTask> filled =
+          tasks.stream().filter(task -> !task.layout.newestFirst().isEmpty()).toList();
+      onlyTask = filled.size() == 1 ? filled.getFirst() : null;
+    }
+    for (ShardTask task : tasks) {
+      task.result =
+          task.cache == null
+              ? null
+              : task.cache.findResult(task.snapshot, task.layout, task.equals(onlyTask));
+      if (task.result != null) {
+        reserveResult(task.result, 0);
       }
     }
     long serialEndNanos = System.nanoTime() + SERIAL_NANOS;
@@ -178,14 +211,18 @@ public final class SearchExecution {
   /** Fetches the documents of the best hits so far. The caller may then close the snapshots. */
   public void releaseSnapshots() {
     if (!shards.isEmpty()) {
-      queue.retainDocuments(fetchDocuments());
+      queue.retainDocuments(queue.fetchDocuments(this::getShard, budget));
       shards.clear();
     }
   }
 
   /** Fetches the documents of the best hits. */
   public PartialResult finish() {
-    return new PartialResult(fetchDocuments(), matchCount, shardAggregations, fields);
+    return new PartialResult(
+        queue.fetchDocuments(isFinal ? request.hits().from() : 0, this::getShard, budget),
+        matchCount,
+        shardAggregations,
+        fields);
   }
 
   private @Nullable ShardTask prepareShard(Shard shard) {
@@ -212,11 +249,7 @@ public final class SearchExecution {
                     _ -> Optional.ofNullable(ResultCache.open(plan, budget.getCache())))
                 .orElse(null)
             : null;
-    var task = new ShardTask(shard.snapshot, layout, plan, cache);
-    if (task.result != null) {
-      reserveResult(task.result, 0);
-    }
-    return task;
+    return new ShardTask(shard.snapshot, layout, plan, cache);
   }
 
   /**
@@ -323,6 +356,9 @@ public final class SearchExecution {
               () -> task.plan.openSearcher(task.snapshot, task.layout, budget)));
     }
     if (result.aggregations() != null) {
+      if (onlyTask != null && !task.equals(onlyTask)) {
+        throw new IllegalStateException("a shard follows all " + seenShardCount + " of the search");
+      }
       shardAggregations.add(result.aggregations());
       fields.addAll(task.plan.lookup().getAggregatedFields());
     }
@@ -342,12 +378,12 @@ public final class SearchExecution {
               shardBudget::reserveBytes,
               () ->
                   ShardReadException.attributeFailure(
-                      shardId, () -> search.searchSegments(countLimit)));
+                      shardId, () -> search.searchSegments(countLimit, task.equals(onlyTask))));
     }
     if (goal != ShardSearch.Goal.HITS && !request.aggregations().isEmpty() && !isPostFilter(task)) {
       reserveResult(result, totalCount);
       if (task.cache != null) {
-        task.cache.putResult(task.snapshot, task.layout, result);
+        task.cache.putResult(task.snapshot, task.layout, task.equals(onlyTask), result);
       }
       budget.checkDeadline();
     }
@@ -363,10 +399,6 @@ public final class SearchExecution {
     budget.reserveBytes(byteCount);
     budget.checkProjection(
         aggregationBytes.addAndGet(byteCount), aggregatedCount.incrementAndGet(), totalCount);
-  }
-
-  private TopHits fetchDocuments() {
-    return queue.fetchDocuments(this::getShard, budget);
   }
 
   private SearchPlan compilePlan(Mapping mapping) {

@@ -130,7 +130,7 @@ final class ShardSearch {
   /**
    * The number of matches is exact if they are aggregated, or if it does not exceed {@code limit}.
    */
-  ShardResult searchSegments(long limit) throws IOException {
+  ShardResult searchSegments(long limit, boolean isFinal) throws IOException {
     countLimit = limit;
 
     List<SegmentTimestamps> segments =
@@ -150,7 +150,7 @@ final class ShardSearch {
         }
       }
     }
-    return new ShardResult(matchCount, aggregateMatches());
+    return new ShardResult(matchCount, aggregateMatches(isFinal));
   }
 
   /** Returns whether the segment was searched. */
@@ -298,12 +298,12 @@ final class ShardSearch {
   }
 
   /** Returns the serialized aggregations, or null if the shard adds nothing to them. */
-  private byte @Nullable [] aggregateMatches() throws IOException {
+  private byte @Nullable [] aggregateMatches(boolean isFinal) throws IOException {
     Aggregations aggregations = request.aggregations();
     return !aggregates || (matchCount == 0 && !aggregations.readsUnmatchedDocuments())
         ? null
         : aggregations.aggregateShard(
-            new ShardContext(getSearcher(), plan.lookup(), budget, matchSets));
+            new ShardContext(getSearcher(), plan.lookup(), budget, matchSets, isFinal));
   }
 
   private boolean needsAllMatches() {

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Random searches give the answers of {@link ReferenceAggregator} in every layout, with and without
@@ -200,6 +201,26 @@ final class DifferentialSearchTest {
               .isEqualTo(searchReference(shard, body));
         }
       }
+    }
+  }
+
+  @Test
+  void finalResultsRenderLikeMergeableOnes() throws IOException {
+    var generator = new RandomSearches(SEED + 5, DOCUMENT_COUNT);
+    SearchableShard shard = layouts.get("segments and tail");
+    for (int i = 0; i < SEARCH_COUNT; i++) {
+      SearchRequest request =
+          parseRequest("{'from':3," + generator.generateAggregationSearch().substring(1));
+      List<JsonNode> responses = new ArrayList<>();
+      for (boolean isFinal : List.of(true, false)) {
+        try (ShardSnapshot snapshot = shard.engine().acquireSnapshot();
+            SearchBudget budget = SearchableShard.createBudget()) {
+          var execution = new SearchExecution(request, budget, isFinal);
+          execution.searchShard(shard.index(), snapshot);
+          responses.add(SearchableShard.renderResult(request, execution.finish(), budget));
+        }
+      }
+      assertThat(responses.getFirst()).as(request.body().toString()).isEqualTo(responses.getLast());
     }
   }
 

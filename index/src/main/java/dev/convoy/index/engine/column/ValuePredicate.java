@@ -26,7 +26,7 @@ public interface ValuePredicate {
       int matchCount = 0;
       for (int i = 0; i < count; i++) {
         indexes[matchCount] = i;
-        matchCount += 1 - (Long.compareUnsigned(max - min, values[i] - min) >>> 31);
+        matchCount += (int) (~findBorrow(max - min, values[i] - min) >>> 63);
       }
       return matchCount;
     }
@@ -45,10 +45,18 @@ public interface ValuePredicate {
     public long testWord(long[] values, int from) {
       long span = max - min;
       long failures = 0;
-      for (int i = Long.SIZE - 1; i >= 0; i--) {
-        failures = failures << 1 | Long.compareUnsigned(span, values[from + i] - min) >>> 31;
+      for (int i = 0; i < Long.SIZE; i++) {
+        failures = failures >>> 1 | (findBorrow(span, values[from + i] - min) & Long.MIN_VALUE);
       }
       return ~failures;
+    }
+
+    /**
+     * The sign says whether {@code offset} exceeds {@code span}, unsigned. {@link
+     * Long#compareUnsigned} would branch.
+     */
+    private static long findBorrow(long span, long offset) {
+      return (~span & offset) | ((~span | offset) & (span - offset));
     }
   }
 

@@ -31,6 +31,7 @@ public final class Aggregations {
   final Pipelines pipelines = new Pipelines();
   private int descendantCount;
   private boolean readsUnmatchedDocuments;
+  private boolean combinesBuckets;
 
   private Aggregations() {}
 
@@ -48,6 +49,14 @@ public final class Aggregations {
   /** Returns whether a shard or a parent bucket without matches still adds to the result. */
   public boolean readsUnmatchedDocuments() {
     return readsUnmatchedDocuments;
+  }
+
+  /**
+   * Returns whether the response shows the buckets of the only shard with matches as it selects
+   * them.
+   */
+  public boolean mayKeepOnlyShownBuckets() {
+    return !isEmpty() && !readsUnmatchedDocuments && !combinesBuckets;
   }
 
   public boolean needsScores() {
@@ -215,6 +224,8 @@ public final class Aggregations {
         level.aggregations.add(aggregation);
         level.readsUnmatchedDocuments |= aggregation.readsUnmatchedDocuments();
       }
+      level.combinesBuckets |=
+          children.combinesBuckets || aggregation instanceof AutoDateAggregation;
       level.descendantCount += 1 + children.descendantCount;
       SearchLimits.checkLimit(
           "the number of aggregations", level.descendantCount, SearchLimits.MAX_AGGREGATION_COUNT);

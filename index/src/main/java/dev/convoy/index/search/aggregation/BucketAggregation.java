@@ -111,10 +111,7 @@ abstract class BucketAggregation implements Aggregation {
       keys.writeKey(index, output);
       byte[] result;
       try (SearchBudget budget = shard.getBudget().createChild()) {
-        result =
-            children.aggregateShard(
-                new ShardContext(
-                    shard.getSearcher(), shard.getLookup(), budget, keys.listMatches(index)));
+        result = children.aggregateShard(shard.withMatches(keys.listMatches(index), budget));
       }
       shard.getBudget().reserveBytes(2L * result.length);
       output.writeBytes(result, 0, result.length);

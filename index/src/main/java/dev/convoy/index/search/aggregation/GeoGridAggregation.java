@@ -59,15 +59,18 @@ final class GeoGridAggregation extends BucketAggregation {
 
   @Override
   BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories) {
+    PointKeys.Converter converter = isGeohash ? this::findGeohash : this::findTile;
     var cells =
         new PointKeys(
             source.openValues(shard),
             (1L << (precision * (isGeohash ? GEOHASH_DIGIT_BITS : 2))) - 1,
-            (point, row, keys, budget) -> {
-              if (bounds == null || bounds.matchesAllBetween(point, point)) {
-                keys.addKey(row, isGeohash ? findGeohash(point) : findTile(point), budget);
-              }
-            });
+            bounds == null
+                ? converter
+                : (point, row, keys, budget) -> {
+                  if (bounds.matchesAllBetween(point, point)) {
+                    converter.addKeys(point, row, keys, budget);
+                  }
+                });
     return new BucketPlan(
         shard, cells, new BucketSelection(shardSize, ORDER, new long[0], false), childFactories);
   }

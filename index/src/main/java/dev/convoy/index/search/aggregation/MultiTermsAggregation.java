@@ -61,7 +61,7 @@ final class MultiTermsAggregation extends BucketAggregation {
     return new BucketPlan(
         shard,
         OrderedKeys.combineParts(shard, parts),
-        ranking.createSelection(new long[0], mayConvertKeys),
+        ranking.createSelection(shard, new long[0], mayConvertKeys),
         childFactories);
   }
 

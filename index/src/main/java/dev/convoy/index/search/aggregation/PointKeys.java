@@ -12,6 +12,17 @@ import org.apache.lucene.index.LeafReaderContext;
 
 /** The keys of a {@code geo_point} field, from 0 to {@code maxKey}. */
 record PointKeys(ValueSource source, long maxKey, Assigner assigner) implements KeySource {
+  /** Gives each point one key. */
+  @FunctionalInterface
+  interface Converter extends Assigner {
+    long findKey(long point);
+
+    @Override
+    default void addKeys(long point, int row, BatchKeys keys, SearchBudget budget) {
+      keys.addKey(row, findKey(point), budget);
+    }
+  }
+
   /** Assigns points to keys. Thread-safe. */
   @FunctionalInterface
   interface Assigner {
@@ -44,9 +55,16 @@ record PointKeys(ValueSource source, long maxKey, Assigner assigner) implements 
       int valueCount = column.readBatch(batch);
       long[] points = column.getValues();
       int[] rows = column.getRows();
-      keys.clear();
-      for (int i = 0; i < valueCount; i++) {
-        assigner.addKeys(points[i], rows[i], keys, budget);
+      if (assigner instanceof Converter converter) {
+        for (int i = 0; i < valueCount; i++) {
+          points[i] = converter.findKey(points[i]);
+        }
+        keys.setValues(column, valueCount);
+      } else {
+        keys.clear();
+        for (int i = 0; i < valueCount; i++) {
+          assigner.addKeys(points[i], rows[i], keys, budget);
+        }
       }
       if (!column.isSingleValued()) {
         keys.removeDuplicates();

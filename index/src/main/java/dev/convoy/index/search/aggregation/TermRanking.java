@@ -1,6 +1,7 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.search.aggregator.BucketSelection;
+import dev.convoy.index.search.aggregator.ShardContext;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.model.Json;
 import java.util.Comparator;
@@ -60,10 +61,11 @@ final class TermRanking {
         buckets.droppedDocumentCount + buckets.sumDocumentCounts() - selectedCount);
   }
 
-  BucketSelection createSelection(long[] emptyKeys, boolean mayConvertKeys) {
+  BucketSelection createSelection(ShardContext shard, long[] emptyKeys, boolean mayConvertKeys) {
     // A key among the first overall is also among the first of each shard that has it.
     boolean isExact = criteria.getFirst().isKey() && !mayConvertKeys && minDocumentCount <= 1;
-    return new BucketSelection(shardSize, criteria, emptyKeys, !isExact);
+    return new BucketSelection(
+        shard.isFinal() && minDocumentCount == 1 ? size : shardSize, criteria, emptyKeys, !isExact);
   }
 
   List<Map.Entry<Object, Bucket>> selectBuckets(BucketAggregation.Buckets buckets) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param lastTerm null if the window reaches the end of the field
  */
 record TermWindow(ShardContext matches, @Nullable String lastTerm) {
+  /** With fewer terms, finding a window's matches costs more than reading the keys of all. */
+  private static final int MIN_TERM_COUNT = 1_024;
+
   /** Returns a window from {@code firstTerm} on with at least {@code termCount} terms, or all. */
   static TermWindow open(
       ShardContext shard, String field, @Nullable String firstTerm, long termCount)
@@ -34,7 +37,10 @@ record TermWindow(ShardContext matches, @Nullable String lastTerm) {
       LeafReader reader = candidates.getLeaf().reader();
       // A tail would have to sort its terms.
       Terms terms = ColumnValues.isTail(reader) ? null : reader.terms(field);
-      BytesRef end = terms == null ? null : skipTerms(terms.iterator(), first, termCount, last);
+      BytesRef end =
+          terms == null || terms.size() < MIN_TERM_COUNT
+              ? null
+              : skipTerms(terms.iterator(), first, termCount, last);
       last = end == null ? last : BytesRef.deepCopyOf(end);
       shard.getBudget().checkDeadline();
     }
@@ -51,9 +57,7 @@ record TermWindow(ShardContext matches, @Nullable String lastTerm) {
         sets.add(set);
       }
     }
-    return new TermWindow(
-        new ShardContext(shard.getSearcher(), shard.getLookup(), shard.getBudget(), sets),
-        Values.decodeUtf8(last));
+    return new TermWindow(shard.withMatches(sets, shard.getBudget()), Values.decodeUtf8(last));
   }
 
   /** Returns the term {@code count} after {@code first}, unless it lies beyond {@code limit}. */

@@ -54,7 +54,7 @@ final class TermsAggregation extends BucketAggregation {
     return new BucketPlan(
         shard,
         keys,
-        ranking.createSelection(emptyKeys, source.mayConvertKeys(shard)),
+        ranking.createSelection(shard, emptyKeys, source.mayConvertKeys(shard)),
         childFactories);
   }
 

@@ -73,26 +73,29 @@ public final class Distribution {
       SearchBudget budget) {
     long[] mergedKeys = new long[size + addedSize];
     long[] mergedCounts = new long[size + addedSize];
-    for (int own = 0, added = 0, index = 0; index < mergedKeys.length; index++) {
-      boolean takesOwn = added == addedSize || (own < size && keys[own] <= addedKeys[added]);
-      mergedKeys[index] = takesOwn ? keys[own] : addedKeys[added];
-      mergedCounts[index] = takesOwn ? counts[own++] : addedCounts[added++];
+    int own = 0;
+    int added = 0;
+    while (own < size && added < addedSize) {
+      // A mask selects the smaller key, because a branch would be unpredictable.
+      long left = keys[own];
+      long right = addedKeys[added];
+      long difference = right - left;
+      long takesAdded = (difference ^ ((right ^ left) & (difference ^ right))) >> 63;
+      mergedKeys[own + added] = left ^ ((left ^ right) & takesAdded);
+      mergedCounts[own + added] = (counts[own] & ~takesAdded) | (addedCounts[added] & takesAdded);
+      added -= (int) takesAdded;
+      own += 1 + (int) takesAdded;
     }
+    System.arraycopy(keys, own, mergedKeys, own + added, size - own);
+    System.arraycopy(counts, own, mergedCounts, own + added, size - own);
+    System.arraycopy(addedKeys, added, mergedKeys, size + added, addedSize - added);
+    System.arraycopy(addedCounts, added, mergedCounts, size + added, addedSize - added);
     for (int index = 0; index < addedSize; index++) {
       totalCount += addedCounts[index];
     }
     droppedBitCount =
         findDroppedBitCount(mergedKeys, Math.max(droppedBitCount, addedDroppedBitCount));
-    size = 0;
-    for (int index = 0; index < mergedKeys.length; index++) {
-      long key = mergedKeys[index] & (-1L << droppedBitCount);
-      if (size > 0 && mergedKeys[size - 1] == key) {
-        mergedCounts[size - 1] += mergedCounts[index];
-      } else {
-        mergedKeys[size] = key;
-        mergedCounts[size++] = mergedCounts[index];
-      }
-    }
+    size = combineEqualKeys(mergedKeys, mergedCounts, -1L << droppedBitCount);
     keys = size == mergedKeys.length ? mergedKeys : Arrays.copyOf(mergedKeys, size);
     counts = size == mergedKeys.length ? mergedCounts : Arrays.copyOf(mergedCounts, size);
     budget.reserveBytes((long) ENTRY_BYTES * Math.max(0, size - reservedSize));
@@ -132,6 +135,23 @@ public final class Distribution {
       }
     }
     addCounts(addedKeys, addedCounts, addedKeys.length, addedDroppedBitCount, budget);
+  }
+
+  /** Truncates the keys by {@code mask}, and returns the number of distinct ones. */
+  private static int combineEqualKeys(long[] keys, long[] counts, long mask) {
+    int last = -1;
+    long previous = keys.length == 0 ? 0 : ~(keys[0] & mask);
+    long sum = 0;
+    for (int index = 0; index < keys.length; index++) {
+      long key = keys[index] & mask;
+      long isNew = ((key ^ previous) | -(key ^ previous)) >> 63;
+      last -= (int) isNew;
+      sum = (sum & ~isNew) + counts[index];
+      keys[last] = key;
+      counts[last] = sum;
+      previous = key;
+    }
+    return last + 1;
   }
 
   /** Two neighbors stay distinct until their highest different bit is dropped. */

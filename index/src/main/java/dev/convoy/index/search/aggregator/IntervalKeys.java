@@ -1,7 +1,9 @@
 package dev.convoy.index.search.aggregator;
 
+import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.ValueOrder;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.SearchBudget;
@@ -14,6 +16,12 @@ import org.apache.lucene.util.IntsRef;
 public abstract class IntervalKeys implements KeySource {
   /** The result of {@link #findCommonKey} for values that may have different keys. */
   protected static final long NO_KEY = Long.MIN_VALUE;
+
+  /**
+   * Finding where an interval ends in a {@link ValueOrder} costs as much as reading this many
+   * values.
+   */
+  private static final int VALUES_PER_SEARCH = 2_048;
 
   protected final ValueSource source;
 
@@ -30,12 +38,49 @@ public abstract class IntervalKeys implements KeySource {
   protected abstract long findCommonKey(long minimum, long maximum);
 
   @Override
+  public final boolean tryCountSegment(LeafReaderContext leaf, CountVisitor visitor) {
+    Column column = source.findColumn(leaf);
+    long span = getMaxKey() - getMinKey();
+    boolean isCheaper =
+        column != null
+            && column.documents().isSingleValued()
+            && span >= 0
+            && span < column.documents().valueCount() / VALUES_PER_SEARCH
+            && !source.hasMissingValue()
+            && !source.convertsIntegers()
+            && !isOrdered(leaf);
+    ValueOrder order = column != null && isCheaper ? column.findValueOrder() : null;
+    if (order == null) {
+      return false;
+    }
+    long maximum = order.getValue(order.valueCount() - 1);
+    for (int rank = 0, end; rank < order.valueCount(); rank = end) {
+      long first = order.getValue(rank);
+      long key = findCommonKey(first, first);
+      long last = first;
+      for (long step = Long.highestOneBit(maximum - first); step != 0; step >>>= 1) {
+        last +=
+            Long.compareUnsigned(step, maximum - last) <= 0
+                    && findCommonKey(first, last + step) == key
+                ? step
+                : 0;
+      }
+      end = order.findRanks(Long.MIN_VALUE, last).to();
+      visitor.visitCount(key, end - rank);
+    }
+    return true;
+  }
+
+  private boolean isOrdered(LeafReaderContext leaf) {
+    return source.field().equals(ColumnSet.TIMESTAMP_FIELD)
+        && ((ColumnLeafReader) leaf.reader()).getColumns().isSortedByTimestamp();
+  }
+
+  @Override
   public final Reader openSegment(LeafReaderContext leaf, SearchBudget budget) {
     ColumnValues column = source.openColumn(leaf, budget);
     BlockBounds bounds = BlockBounds.open(source, leaf);
-    boolean isOrdered =
-        source.field().equals(ColumnSet.TIMESTAMP_FIELD)
-            && ((ColumnLeafReader) leaf.reader()).getColumns().isSortedByTimestamp();
+    boolean isOrdered = isOrdered(leaf);
     return new Reader() {
       private double[] scratch = new double[0];
       private int[] unknownDocs = IntsRef.EMPTY_INTS;

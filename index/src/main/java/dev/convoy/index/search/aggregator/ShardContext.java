@@ -30,6 +30,7 @@ public final class ShardContext {
   private final SearchBudget budget;
   private final List<DocumentSet> matches;
   private final long matchCount;
+  private final boolean isFinal;
   private final Map<ValueSource, TermKeys> termKeys = new HashMap<>();
   private @Nullable ShardContext liveDocuments;
 
@@ -39,6 +40,17 @@ public final class ShardContext {
       FieldLookup lookup,
       SearchBudget budget,
       List<DocumentSet> matches) {
+    this(searcher, lookup, budget, matches, false);
+  }
+
+  /** {@code isFinal} tells that no other result is merged with that of this shard. */
+  public ShardContext(
+      SnapshotSearcher searcher,
+      FieldLookup lookup,
+      SearchBudget budget,
+      List<DocumentSet> matches,
+      boolean isFinal) {
+    this.isFinal = isFinal;
     this.searcher = searcher;
     this.lookup = lookup;
     this.budget = budget;
@@ -48,6 +60,15 @@ public final class ShardContext {
       count += segment.getCount();
     }
     this.matchCount = count;
+  }
+
+  /** Returns a context of the same shard with other matches. */
+  public ShardContext withMatches(List<DocumentSet> otherMatches, SearchBudget otherBudget) {
+    return new ShardContext(searcher, lookup, otherBudget, otherMatches, isFinal);
+  }
+
+  public boolean isFinal() {
+    return isFinal;
   }
 
   public SnapshotSearcher getSearcher() {
@@ -86,7 +107,7 @@ public final class ShardContext {
       for (LeafReaderContext leaf : listLeaves()) {
         sets.add(Objects.requireNonNull(plan.findMatches(searcher, leaf, budget)));
       }
-      liveDocuments = new ShardContext(searcher, lookup, budget, sets);
+      liveDocuments = withMatches(sets, budget);
     }
     return liveDocuments;
   }

@@ -102,7 +102,13 @@ public final class HitQueue {
 
   /** Returns the hits in order with their documents. {@code sources} must hold the missing ones. */
   public TopHits fetchDocuments(Function<Hit, Source> sources, SearchBudget budget) {
-    if (hits.size() > 1 && hits.first().document() == null) {
+    return fetchDocuments(0, sources, budget);
+  }
+
+  /** Like the other overload, but leaves the first {@code skippedCount} hits as they are. */
+  public TopHits fetchDocuments(
+      int skippedCount, Function<Hit, Source> sources, SearchBudget budget) {
+    if (skippedCount == 0 && hits.size() > 1 && hits.first().document() == null) {
       prefetchDocuments(sources.apply(hits.first()).snapshot());
     }
     Hit[] fetched = hits.toArray(new Hit[0]);
@@ -113,9 +119,10 @@ public final class HitQueue {
       }
     }
     Slices.runLoop(
-        fetched.length,
+        fetched.length - skippedCount,
         budget.getIdleCores(),
-        index -> {
+        offset -> {
+          int index = skippedCount + offset;
           Hit hit = fetched[index];
           if (hit.document() == null) {
             Source source = sources.apply(hit);

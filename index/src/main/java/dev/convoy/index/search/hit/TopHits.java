@@ -34,7 +34,8 @@ public record TopHits(List<Hit> hits, float maxScore) {
   public int estimateBytes() {
     long byteCount = 0;
     for (Hit hit : hits) {
-      byteCount += HIT_METADATA_BYTES + hit.getFetchedDocument().source().length;
+      StoredDocument document = hit.document();
+      byteCount += document == null ? 0 : HIT_METADATA_BYTES + document.source().length;
     }
     return Math.toIntExact(byteCount);
   }

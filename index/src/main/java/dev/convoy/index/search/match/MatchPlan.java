@@ -110,6 +110,10 @@ public final class MatchPlan {
     return plan;
   }
 
+  public int countClauses() {
+    return filter.children().size();
+  }
+
   /** Returns whether finding a match costs more than bounding its score. */
   public boolean hasPhrase() {
     return hasPhrase(filter);
@@ -128,6 +132,11 @@ public final class MatchPlan {
             child instanceof Filter.AnyTerm any
                 ? ranking.coversAlternatives(any)
                 : child instanceof Filter.Or fields && ranking.coversFields(fields));
+    if (filter.children().size() == 1
+        && filter.children().getFirst() instanceof Filter.AtLeast clauses
+        && ranking.coversMinimum(clauses.minCount())) {
+      children.clear();
+    }
     return openSegment(
         searcher, range, checksTime, new Filter.And(children), ranking.openClause(), false);
   }

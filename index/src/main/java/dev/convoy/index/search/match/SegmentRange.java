@@ -29,7 +29,7 @@ public record SegmentRange(
     return new ColumnScan(
         new ColumnValues(leaf.reader(), field, budget),
         column == null ? null : column.bounds(),
-        predicate);
+        prepareTest(predicate));
   }
 
   /** Returns every document of the range. */
@@ -64,7 +64,13 @@ public record SegmentRange(
    */
   DocumentFilter openValueFilter(String field, ValuePredicate predicate) {
     var column = new ColumnValues(leaf.reader(), field, budget);
-    DocumentFilter filter = (docs, count) -> column.retainMatches(docs, count, predicate);
+    ValuePredicate test = prepareTest(predicate);
+    DocumentFilter filter = (docs, count) -> column.retainMatches(docs, count, test);
     return column.isDerived() ? new DocumentFilter.Expensive(filter) : filter;
+  }
+
+  /** A small range would not repay building a bit set. */
+  private ValuePredicate prepareTest(ValuePredicate predicate) {
+    return getSize() > ColumnValues.BATCH_SIZE ? Members.create(predicate, budget) : predicate;
   }
 }

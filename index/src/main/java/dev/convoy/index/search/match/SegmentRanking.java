@@ -154,6 +154,17 @@ public final class SegmentRanking implements Scores {
                                     && any.terms().contains(scored.term().bytes())));
   }
 
+  /**
+   * Returns whether the scorer requires {@code minCount} optional clauses of the query's only part,
+   * and few reach the threshold.
+   */
+  boolean coversMinimum(int minCount) {
+    return getConstant() < getMinBound()
+        && bounds.getTree() instanceof ScoreTree.Sum sum
+        && sum.required().isEmpty()
+        && sum.minCount() == minCount;
+  }
+
   double getConstant() {
     return bounds.getConstant();
   }

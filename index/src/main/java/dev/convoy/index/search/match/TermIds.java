@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // The record is never compared.
 record TermIds(int first, int count, int @Nullable [] listed) {
-  private static final int MAX_COMPARED_COUNT = 4;
+
   private static final int MIN_MERGED_SET_SIZE = 256;
 
   /** Looking a term up in a segment costs about as much as merging this many terms. */
@@ -171,18 +171,11 @@ record TermIds(int first, int count, int @Nullable [] listed) {
   }
 
   /** Returns a test of a keyword column's values. */
-  ValuePredicate toPredicate(SearchBudget budget) {
+  ValuePredicate toPredicate() {
     if (listed == null) {
       return new ValuePredicate.Range(first, first + count - 1L);
     }
-    int span = listed[count - 1] - first + 1;
-    if (count <= MAX_COMPARED_COUNT || span > 4_096L * count) {
-      return ValuePredicate.AnyOf.create(Arrays.stream(listed, 0, count).asLongStream().toArray());
-    }
-    budget.reserveBytes(span / Byte.SIZE);
-    long[] words = new long[Words.countWords(first, first + span + 1)];
-    Words.setDocuments(listed, 0, count, Words.getBase(first), words);
-    return new Members(Words.getBase(first), first + span - Words.getBase(first), words);
+    return ValuePredicate.AnyOf.create(Arrays.stream(listed, 0, count).asLongStream().toArray());
   }
 
   private static void addId(int id, IntArrayList ids, SegmentRange range) {
@@ -225,26 +218,5 @@ record TermIds(int first, int count, int @Nullable [] listed) {
     return count == 0 || ids[count - 1] - ids[0] == count - 1
         ? new TermIds(count == 0 ? 0 : ids[0], count, null)
         : new TermIds(ids[0], count, ids);
-  }
-
-  /**
-   * The ids whose bit, counted from {@code base}, is set. Bit {@code bitCount} exists and is clear.
-   */
-  private record Members(int base, int bitCount, long[] words) implements ValuePredicate {
-    @Override
-    public int selectMatches(long[] values, int count, int[] indexes) {
-      int matchCount = 0;
-      for (int i = 0; i < count; i++) {
-        int bit = Math.min(((int) values[i] - base) & Integer.MAX_VALUE, bitCount);
-        indexes[matchCount] = i;
-        matchCount += (int) (words[bit >>> 6] >>> bit) & 1;
-      }
-      return matchCount;
-    }
-
-    @Override
-    public boolean mayMatchBetween(long minimum, long maximum) {
-      return true;
-    }
   }
 }

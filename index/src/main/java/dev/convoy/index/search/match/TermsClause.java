@@ -77,7 +77,7 @@ final class TermsClause implements SegmentClause {
         && (ids.count() > 1
             || column.documents().isSingleValued()
             || ColumnValues.isTail(range.leaf().reader()))) {
-      return range.openValueFilter(column.name(), ids.toPredicate(range.budget()));
+      return range.openValueFilter(column.name(), ids.toPredicate());
     }
     if (ids.count() > MAX_CURSOR_COUNT) {
       return getUnion().openFilter(candidateCount);
@@ -100,7 +100,7 @@ final class TermsClause implements SegmentClause {
   @Override
   public DocumentBits openBits() throws IOException {
     if (prefersScan()) {
-      return range.openValueBits(column.name(), ids.toPredicate(range.budget()));
+      return range.openValueBits(column.name(), ids.toPredicate());
     }
     if (ids.count() > MAX_CURSOR_COUNT) {
       return getUnion().openBits();

@@ -46,6 +46,11 @@ record ThresholdClause(List<SegmentClause> clauses, int minCount, SegmentRange r
   }
 
   @Override
+  public long estimateBitsCost(long maxCost) throws IOException {
+    return new DisjunctionClause(clauses, range).estimateBitsCost(maxCost);
+  }
+
+  @Override
   public DocumentBits openBits() throws IOException {
     List<DocumentBits> alternatives = new ArrayList<>();
     for (SegmentClause clause : clauses) {

@@ -21,6 +21,8 @@ final class ValueClause implements SegmentClause {
   /** Finding the ranks of one range of values. */
   private static final int SEARCH_COST = 1_024;
 
+  private static final int MAX_TRIAL_SEARCH_COUNT = 8;
+
   /** Reading one element of the order, and setting its bit. */
   private static final int LISTING_COST = 2;
 
@@ -175,6 +177,9 @@ final class ValueClause implements SegmentClause {
     ValueOrder found = searchCount * SEARCH_COST > limit ? null : column.findValueOrder();
     if (found == null) {
       return false;
+    }
+    if (searchCount > MAX_TRIAL_SEARCH_COUNT) {
+      range.budget().abortTrial();
     }
     List<Ranks> ranks = new ArrayList<>();
     if (predicate instanceof ValuePredicate.Range(long min, long max)) {

@@ -11,6 +11,9 @@ import java.util.Arrays;
 
 /** Turns unordered indexes of a column's values into the documents of a range that have them. */
 final class ValueIndexCollector implements ValueOrder.IndexConsumer {
+  /** Collecting more takes longer than a trial may. */
+  private static final int MAX_TRIAL_COUNT = 1 << 16;
+
   private final DocumentIndex documents;
   private final SegmentRange range;
   private final boolean isIdentity;
@@ -23,6 +26,9 @@ final class ValueIndexCollector implements ValueOrder.IndexConsumer {
 
   /** {@code expectedCount} includes the indexes outside {@code range}. */
   ValueIndexCollector(DocumentIndex documents, SegmentRange range, long expectedCount) {
+    if (expectedCount > MAX_TRIAL_COUNT) {
+      range.budget().abortTrial();
+    }
     this.documents = documents;
     this.range = range;
     isIdentity = documents.list() == null && documents.bitmap() == null;

@@ -44,10 +44,26 @@ final class Words {
     }
   }
 
-  /** Appends the documents of one word, whose first bit is {@code base}. Returns the new count. */
+  /**
+   * Appends the documents of one word, whose first bit is {@code base}. Returns the new count. It
+   * may overwrite later elements.
+   */
   static int appendDocuments(long word, int base, int[] docs, int count) {
     int end = count + Long.bitCount(word);
     long bits = word;
+    // Four at a time, with up to three spare elements, the number of iterations is more
+    // predictable.
+    if (end + 4 <= docs.length) {
+      int i = count;
+      do {
+        for (int lane = 0; lane < 4; lane++) {
+          docs[i + lane] = base + Long.numberOfTrailingZeros(bits);
+          bits &= bits - 1;
+        }
+        i += 4;
+      } while (i < end);
+      return end;
+    }
     for (int i = count; i < end; i++) {
       docs[i] = base + Long.numberOfTrailingZeros(bits);
       bits &= bits - 1;

@@ -14,6 +14,7 @@ import dev.convoy.server.read.local.ReadExecutor;
 import dev.convoy.server.read.local.ReadMetrics.Counter;
 import dev.convoy.server.read.local.ReadOutcome;
 import dev.convoy.server.read.local.ShardFailure;
+import dev.convoy.server.read.local.ShardRead;
 import dev.convoy.server.read.local.ShardTarget;
 import dev.convoy.transport.TransportException;
 import io.netty.util.Timeout;
@@ -95,7 +96,11 @@ public record ReadDispatcher(
     requestsByNode.forEach((node, part) -> parts.add(readRemotely(attempt, node, part)));
     // The local read occupies this thread, so it starts after the remote requests were sent.
     if (localRequest != null) {
-      parts.add(readLocally(attempt, localRequest));
+      parts.add(
+          readLocally(
+              attempt,
+              localRequest,
+              parts.isEmpty() && unassigned.isEmpty() && attempt.triedNodes.isEmpty()));
     }
     if (parts.isEmpty() || !unassigned.isEmpty()) {
       parts.add(CompletableFuture.completedFuture(ReadOutcome.ofFailures(unassigned)));
@@ -112,10 +117,21 @@ public record ReadDispatcher(
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> readLocally(
-      Attempt attempt, NodeRequest<R> request) {
+      Attempt attempt, NodeRequest<R> request, boolean hasAllShards) {
     executor.getMetrics().increment(Counter.LOCAL_REQUESTS);
-    return addFailover(
-        attempt, localReader.nodeName(), request, localReader.read(request, attempt.budget));
+    ShardRead<R> finalRead = hasAllShards ? request.read().findFinalRead() : null;
+    // After a failure, other copies add to the result, so it has to be read in full.
+    CompletableFuture<ReadOutcome<R>> response =
+        finalRead == null
+            ? localReader.read(request, attempt.budget)
+            : localReader
+                .read(request.withRead(finalRead), attempt.budget)
+                .thenCompose(
+                    outcome ->
+                        outcome.failures().isEmpty() || outcome.results().isEmpty()
+                            ? CompletableFuture.completedFuture(outcome)
+                            : localReader.read(request, attempt.budget));
+    return addFailover(attempt, localReader.nodeName(), request, response);
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> readRemotely(

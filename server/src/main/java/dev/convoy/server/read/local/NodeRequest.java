@@ -25,6 +25,10 @@ public record NodeRequest<R>(
     return new NodeRequest<>(read, otherTargets, otherSets, requirements, mayBeDeclined);
   }
 
+  public NodeRequest<R> withRead(ShardRead<R> otherRead) {
+    return new NodeRequest<>(otherRead, targets, sets, requirements, mayBeDeclined);
+  }
+
   /** Returns the outcome in which every shard has failed with {@code error}. */
   public ReadOutcome<R> failAllShards(ConvoyException error, Predicate<ShardTarget> isTransient) {
     List<ShardFailure> failures = new ArrayList<>();

@@ -17,10 +17,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A search as one node runs it. */
-public record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
+/** A search as one node runs it. Only a local read can be {@link #findFinalRead final}. */
+public record SearchRead(SearchRequest request, boolean isFinal)
+    implements ShardRead<PartialResult> {
   private static final int MAX_SHORT_WINDOW_SIZE = 100;
+
+  public SearchRead(SearchRequest request) {
+    this(request, false);
+  }
 
   /** {@code indices} must include the newest index of each mapping of the target, oldest first. */
   public static SearchRead create(
@@ -70,6 +76,13 @@ public record SearchRead(SearchRequest request) implements ShardRead<PartialResu
   }
 
   @Override
+  public @Nullable SearchRead findFinalRead() {
+    return request.hits().from() > 0 || !request.aggregations().isEmpty()
+        ? new SearchRead(request, true)
+        : null;
+  }
+
+  @Override
   public List<ShardTarget> orderTargets(List<ShardTarget> targets) {
     return request.hits().favorsOldDocuments() ? targets.reversed() : targets;
   }
@@ -77,7 +90,7 @@ public record SearchRead(SearchRequest request) implements ShardRead<PartialResu
   @Override
   public PartialResult execute(ShardBatches shards, SearchBudget budget) {
     try (SearchBudget checkedBudget = budget.createChild(new RetiredTailCheck(shards, budget))) {
-      var execution = new SearchExecution(request, checkedBudget);
+      var execution = new SearchExecution(request, checkedBudget, isFinal);
       shards.selectIdleShards(execution);
       for (int position = 0; ; ) {
         List<SearchExecution.Shard> opened = new ArrayList<>(shards.getBatch().size() - position);

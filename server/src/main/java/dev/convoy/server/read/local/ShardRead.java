@@ -5,6 +5,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.transport.Action;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operation that one node runs over snapshots of some of its shards.
@@ -26,6 +27,14 @@ public interface ShardRead<R> {
   /** Returns whether the aliases of the catalog can change the result, apart from the target. */
   default boolean mayQueryAliases() {
     return false;
+  }
+
+  /**
+   * Returns a cheaper local read whose result must not be merged with another, or null if there is
+   * none.
+   */
+  default @Nullable ShardRead<R> findFinalRead() {
+    return null;
   }
 
   /** Returns {@code targets}, which are newest first, in the order in which to read them. */
