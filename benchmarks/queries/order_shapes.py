@@ -58,9 +58,6 @@ ORDER_SHAPES: dict[str, Callable[[Literals], Search]] = {
         "must_not": {"terms": {"state": ["cancelled", "returned"]}}}}, sort=[{"total": "desc"}, *NEWEST_FIRST], track_total_hits=True),
     "orders: sparse sort": lambda v: search_orders(v.two_days, sort=[{"stars": "asc"}, *NEWEST_FIRST]),
     "orders: three sort keys": lambda v: search_orders(v.two_days, sort=[{"is_gift": "desc"}, {"state": "asc"}, {"total": "desc"}, *NEWEST_FIRST]),
-    # With a limited count, OpenSearch 3.5 skips documents by their largest value, and returns wrong hits.
-    "orders: sort by array": lambda v: search_orders(
-        draw_country(v), sort=[{"quantity": {"order": "desc", "mode": "sum"}}, *NEWEST_FIRST], track_total_hits=True),
     "orders: sort by products": lambda v: search_orders(v.two_days, sort=[{"sku": "desc"}, *NEWEST_FIRST], size=25),
     "orders: page by id": lambda v: search_orders(sort=[{"order_id": "asc"}], search_after=[f"{v.draw(2**50):014x}"], size=100),
     "orders: 2,000 hits": lambda v: search_orders(v.two_days, sort=[{"promised": "asc"}, *NEWEST_FIRST], size=2000),

@@ -86,10 +86,12 @@ final class CompositeAggregation extends BucketAggregation {
               column,
               start.isMissingNode() ? null : Options.toText("after", start),
               termCount);
-      if (window.lastTerm() == null) {
-        return super.planShard(shard, siblings);
-      }
       ShardContext matches = window.matches();
+      if (window.lastTerm() == null) {
+        return matches.equals(shard)
+            ? super.planShard(shard, siblings)
+            : matches.aggregateAhead(planBuckets(matches, children.planShard(matches)));
+      }
       OrderedKeys remaining = openRemainingKeys(matches);
       long[] pageKeys = listPageKeys(matches, remaining);
       if (pageKeys.length == size

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,13 @@ public final class ShardContext {
   /** Returns the distinct keys of the matches, in the order of their values. */
   public long[] listKeys(KeySource keys, boolean isDescending) throws IOException {
     long[] listed = listDistinctKeys(keys);
+    if (keys.hasOrderedKeys()) {
+      return isDescending
+          ? IntStream.range(0, listed.length)
+              .mapToLong(index -> listed[listed.length - 1 - index])
+              .toArray()
+          : listed;
+    }
     budget.reserveBytes((long) SORTED_KEY_BYTES * listed.length);
     Comparator<Long> order = keys::compareKeys;
     return Arrays.stream(listed)

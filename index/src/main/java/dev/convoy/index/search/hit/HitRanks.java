@@ -71,7 +71,7 @@ interface HitRanks {
           sum += values[end];
           magnitudes |= values[end] ^ (values[end] >> 63);
         }
-        long count = end - start;
+        long count = (long) end - start;
         boolean mayOverflow =
             Long.numberOfLeadingZeros(magnitudes) + Long.numberOfLeadingZeros(count)
                 < Long.SIZE + 3;

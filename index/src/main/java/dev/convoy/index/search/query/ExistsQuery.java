@@ -6,7 +6,7 @@ import org.apache.lucene.search.FieldExistsQuery;
 public final class ExistsQuery extends DeferredQuery {
   private final String field;
 
-  ExistsQuery(String field) {
+  public ExistsQuery(String field) {
     super(field, _ -> _ -> new FieldExistsQuery(field));
     this.field = field;
   }
