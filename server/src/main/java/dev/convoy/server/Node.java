@@ -231,11 +231,13 @@ public final class Node implements Closeable {
     search.warmUp(router);
     Authorizer authorizer = requireJoined(joined, metadata, keys);
     var gate = new CatalogGate(metadata, security::isCatalogKey, WriteOptions.DEFAULT_TIMEOUT);
-    startHttpServer(
-        refuseWritesDuringBacklog(shards, authorizer),
-        gate,
-        security,
-        admin.createRequestObserver());
+    HttpServer server =
+        startHttpServer(
+            refuseWritesDuringBacklog(shards, authorizer),
+            gate,
+            security,
+            admin.createRequestObserver());
+    transport.shareEventLoops(server.getEventLoops());
   }
 
   private TransportSettings createTransportSettings(SecurityModule security) {
@@ -251,7 +253,7 @@ public final class Node implements Closeable {
         security.getTransportTls());
   }
 
-  private void startHttpServer(
+  private HttpServer startHttpServer(
       Authorizer authorizer,
       RequestGate gate,
       SecurityModule security,
@@ -279,6 +281,7 @@ public final class Node implements Closeable {
         config.nodeName(),
         config.clusterName(),
         config.http().advertisedAddress());
+    return server;
   }
 
   /** Before it joins, a node has an empty catalog and would report existing indices as missing. */

@@ -6,7 +6,6 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.transport.OutboundConnection.ConnectionKey;
 import dev.convoy.transport.Transport.RequestHandler;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,6 +18,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The TCP implementation of {@link Transport}: one connection per peer, purpose and direction. A
- * {@link StripeSender} adds connections for the messages of following.
+ * {@link StripeSender} adds connections for the messages of following, and {@link #shareEventLoops}
+ * for searches.
  *
  * <p>Payload arrays are not copied when queued, so a caller must not modify one after passing it.
  */
@@ -56,7 +58,6 @@ public final class NettyTransport implements Transport, Closeable {
   /** Heartbeats that waited behind the data of a saturated node would report it as dead. */
   final EventLoop metadataEventLoop;
 
-  private final Bootstrap clientTemplate;
   private final Dispatcher dispatcher;
   private final Peer localPeer;
   private final TrafficCounters traffic = new TrafficCounters();
@@ -64,6 +65,7 @@ public final class NettyTransport implements Transport, Closeable {
   private final Set<ConnectionKey> unreachableKeys = ConcurrentHashMap.newKeySet();
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
   private volatile int minPeerFeatureLevel = FeatureLevel.MIN_SUPPORTED.getNumber();
+  private volatile List<EventLoop> sharedLoops = List.of();
   private volatile boolean closed;
 
   /** Starts listening. Requests for an action without a handler yet fail as not delivered. */
@@ -80,7 +82,6 @@ public final class NettyTransport implements Transport, Closeable {
     eventLoops = Sockets.createEventLoops("transport", threadCount);
     localEventLoop = eventLoops.next();
     metadataEventLoop = Sockets.createEventLoops("transport-metadata", 1).next();
-    clientTemplate = new Bootstrap().channel(Sockets.getChannelClass()).disableResolver();
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
@@ -114,6 +115,17 @@ public final class NettyTransport implements Transport, Closeable {
   /** Refuses new connections with nodes that do not support {@code level}. */
   public void setMinPeerFeatureLevel(int level) {
     minPeerFeatureLevel = Math.max(level, FeatureLevel.MIN_SUPPORTED.getNumber());
+  }
+
+  /**
+   * Gives each thread of {@code nioLoops} connections of its own for {@link Action.Purpose#SEARCH},
+   * so that neither its request nor the response wakes another thread of this node. Messages of
+   * different threads then keep no order.
+   */
+  public void shareEventLoops(EventLoopGroup nioLoops) {
+    List<EventLoop> loops = new ArrayList<>();
+    nioLoops.forEach(loop -> loops.add((EventLoop) loop));
+    sharedLoops = List.copyOf(loops);
   }
 
   public TrafficCounters getTraffic() {
@@ -217,7 +229,7 @@ public final class NettyTransport implements Transport, Closeable {
         .execute(
             () -> {
               if (!closed) {
-                connection.connect(clientTemplate, settings);
+                connection.connect(settings);
               }
             });
   }
@@ -249,9 +261,22 @@ public final class NettyTransport implements Transport, Closeable {
   }
 
   private OutboundConnection getConnection(String address, Action action) {
-    ConnectionKey key = new ConnectionKey(address, action.getPurpose());
+    ConnectionKey key =
+        new ConnectionKey(
+            address,
+            action.getPurpose(),
+            action.getPurpose() == Action.Purpose.SEARCH ? findCallingLoop() : null);
     OutboundConnection existing = connections.get(key);
     return existing != null ? existing : connections.computeIfAbsent(key, this::createConnection);
+  }
+
+  private @Nullable EventLoop findCallingLoop() {
+    for (EventLoop loop : sharedLoops) {
+      if (loop.inEventLoop()) {
+        return loop;
+      }
+    }
+    return null;
   }
 
   private OutboundConnection createConnection(ConnectionKey key) {
@@ -259,7 +284,12 @@ public final class NettyTransport implements Transport, Closeable {
     OutboundConnection connection =
         new OutboundConnection(
             this,
-            key.purpose() == Action.Purpose.METADATA ? metadataEventLoop : eventLoops.next(),
+            Objects.requireNonNullElseGet(
+                key.sharedLoop(),
+                () ->
+                    key.purpose() == Action.Purpose.METADATA
+                        ? metadataEventLoop
+                        : eventLoops.next()),
             key,
             followsFailure);
     scheduleConnect(connection, followsFailure ? RECONNECT_DELAY_MILLIS : 0);

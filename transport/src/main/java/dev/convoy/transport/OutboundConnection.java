@@ -6,6 +6,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -34,7 +35,8 @@ final class OutboundConnection extends Connection {
   private static final long BUSY_PING_TICKS = convertToTicks(Duration.ofSeconds(1));
   private static final long IDLE_PING_TICKS = convertToTicks(Duration.ofSeconds(30));
 
-  record ConnectionKey(String address, Purpose purpose) {}
+  /** {@code sharedLoop} is null unless the connection runs on the NIO thread of its callers. */
+  record ConnectionKey(String address, Purpose purpose, @Nullable EventLoop sharedLoop) {}
 
   private static final class PendingRequest {
     final CompletableFuture<byte[]> response = new CompletableFuture<>();
@@ -86,14 +88,16 @@ final class OutboundConnection extends Connection {
   }
 
   /** Blocks on name resolution, so it must not run on an event loop. */
-  void connect(Bootstrap template, TransportSettings settings) {
+  void connect(TransportSettings settings) {
     try {
       String proxy = settings.socksProxy();
       InetSocketAddress target = parseAddress(key.address());
       InetSocketAddress proxyAddress = proxy == null ? null : resolveAddress(parseAddress(proxy));
       boolean resolveAtProxy = proxy != null && !NetUtil.isValidIpV4Address(target.getHostString());
-      template
-          .clone(eventLoop)
+      new Bootstrap()
+          .group(eventLoop)
+          .channel(key.sharedLoop() == null ? Sockets.getChannelClass() : NioSocketChannel.class)
+          .disableResolver()
           .handler(createInitializer(target, proxyAddress, settings.tls()))
           .connect(resolveAtProxy ? target : resolveAddress(target))
           .addListener(

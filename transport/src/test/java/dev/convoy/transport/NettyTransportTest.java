@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.convoy.model.ConvoyException;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,8 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +62,31 @@ class NettyTransportTest {
       assertThat(client.request(address, Action.SEARCH, payload, TIMEOUT).join())
           .isEqualTo(payload);
     }
+  }
+
+  @Test
+  void searchOfASharedLoopIsAnsweredOnItAndFailsWithIt() throws Exception {
+    EventLoopGroup loops = Sockets.createNioEventLoops("shared", 2);
+    client.shareEventLoops(loops);
+    server.registerRequestHandler(Action.GET, (_, _) -> new CompletableFuture<>());
+    for (EventExecutor loop : loops) {
+      Callable<CompletableFuture<Boolean>> search =
+          () ->
+              client
+                  .request(address, Action.SEARCH, PAYLOAD, TIMEOUT)
+                  .thenApply(_ -> loop.inEventLoop());
+      assertThat(loop.submit(search).get().join()).isTrue();
+    }
+    Callable<CompletableFuture<byte[]>> get =
+        () -> client.request(address, Action.GET, PAYLOAD, TIMEOUT);
+    CompletableFuture<byte[]> unanswered = loops.submit(get).get();
+
+    loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).await();
+
+    assertThat(getFailure(unanswered))
+        .isInstanceOf(TransportException.class)
+        .hasMessageContaining("closed");
+    assertThat(client.request(address, Action.SEARCH, PAYLOAD, TIMEOUT).join()).isEqualTo(PAYLOAD);
   }
 
   @Test

@@ -84,6 +84,10 @@ public final class HttpServer implements Closeable {
     listener = binding.channel();
   }
 
+  public EventLoopGroup getEventLoops() {
+    return eventLoops;
+  }
+
   public int getPort() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
