@@ -29,6 +29,7 @@ public final class ScriptedMetadata implements MetadataService {
   private volatile CompletableFuture<?> groupSynchronization =
       CompletableFuture.completedFuture(true);
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private final List<Listener> earlyListeners = new CopyOnWriteArrayList<>();
   private final List<Command> commands = new CopyOnWriteArrayList<>();
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile long catalogStalenessNanos;
@@ -53,7 +54,9 @@ public final class ScriptedMetadata implements MetadataService {
 
   public synchronized void applyDelta(MetadataDelta.Builder builder) {
     MetadataDelta delta = builder.setVersion(state.version() + 1).build();
-    state = state.apply(delta);
+    ClusterState next = state.apply(delta);
+    earlyListeners.forEach(listener -> listener.onStateChanged(next, delta));
+    state = next;
     listeners.forEach(listener -> listener.onStateChanged(state, delta));
   }
 
@@ -125,6 +128,12 @@ public final class ScriptedMetadata implements MetadataService {
   @Override
   public CompletableFuture<Registration> register(RegisterNode disk) {
     return CompletableFuture.completedFuture(new Registration(1, true));
+  }
+
+  @Override
+  public synchronized void addEarlyListener(Listener listener) {
+    earlyListeners.add(listener);
+    listener.onStateChanged(state, state.toSnapshot());
   }
 
   @Override

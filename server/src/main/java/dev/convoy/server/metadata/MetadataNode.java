@@ -213,6 +213,11 @@ public final class MetadataNode implements MetadataService, Closeable {
   }
 
   @Override
+  public void addEarlyListener(Listener listener) {
+    replica.addEarlyListener(listener);
+  }
+
+  @Override
   public CompletableFuture<CommandResult> submit(Command command) {
     return sendWithRetries(CommandRequest.newBuilder().setCommand(command), COMMAND_TIMEOUT)
         .thenCompose(result -> waitForState(result, COMMAND_TIMEOUT));

@@ -11,10 +11,13 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A direct-mapped cache in front of the state's tree of indices. A search looks each generation up
- * twice, and each level of the tree is a cache miss. Races only repeat a lookup.
+ * A direct-mapped cache in front of the state's tree of indices, each level of which is a cache
+ * miss. Races only repeat a lookup.
  */
 public final class IndexLookup {
+  /** Each change of an index allocates the slots anew, and a search needs few. */
+  private static final int MAX_SLOT_COUNT = 4_096;
+
   private static volatile IndexLookup current = new IndexLookup(Map.of());
 
   private final Map<Long, IndexInfo> indices;
@@ -24,7 +27,9 @@ public final class IndexLookup {
 
   private IndexLookup(Map<Long, IndexInfo> indices) {
     this.indices = indices;
-    this.slots = new AtomicReferenceArray<>(4 * Integer.highestOneBit(indices.size() + 1));
+    this.slots =
+        new AtomicReferenceArray<>(
+            Math.min(MAX_SLOT_COUNT, 4 * Integer.highestOneBit(indices.size() + 1)));
   }
 
   /** Returns {@code state.indices().get(uuid)}. */

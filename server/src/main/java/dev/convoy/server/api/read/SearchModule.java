@@ -64,7 +64,7 @@ public final class SearchModule implements Closeable {
     prefetcher = new ShardPrefetcher(shards, executors);
     pins = new PinnedSnapshots(budgets.searchContexts);
     var changes = new StreamChanges();
-    metadata.addListener(changes);
+    metadata.addEarlyListener(changes);
     var localReader =
         new LocalReader(
             nodeName,

@@ -30,6 +30,9 @@ public interface MetadataService {
   /** Listeners run in order on one thread, after {@link #getState} changed, and must not block. */
   void addListener(Listener listener);
 
+  /** Like {@link #addListener}, but it learns of each further state before any reader does. */
+  void addEarlyListener(Listener listener);
+
   /**
    * Runs a command, retrying through a controller failover for up to 30 seconds. Completes once
    * {@link #getState} includes the change, or fails with a {@code ConvoyException}. A user's change

@@ -26,6 +26,7 @@ public final class StateReplica implements Closeable {
   private final ControllerDirectory controllers;
   private final Async thread;
   private final List<ListenerSubscription> subscriptions = new ArrayList<>();
+  private final List<ListenerSubscription> earlySubscriptions = new ArrayList<>();
   private final VersionWaiters waiters = new VersionWaiters();
   private final long leaseHolderId = new SecureRandom().nextLong();
   private final CompletableFuture<ConvoyException> rollback = new CompletableFuture<>();
@@ -76,10 +77,20 @@ public final class StateReplica implements Closeable {
 
   /** A listener that is added late first gets the whole state. */
   public void addListener(MetadataService.Listener listener) {
+    addSubscription(listener, subscriptions);
+  }
+
+  /** See {@link MetadataService#addEarlyListener}. A failed change is repeated with the next. */
+  public void addEarlyListener(MetadataService.Listener listener) {
+    addSubscription(listener, earlySubscriptions);
+  }
+
+  private void addSubscription(
+      MetadataService.Listener listener, List<ListenerSubscription> group) {
     thread.execute(
         () -> {
           var subscription = new ListenerSubscription(listener);
-          subscriptions.add(subscription);
+          group.add(subscription);
           if (state.version() > 0) {
             subscription.deliverChange(state, state.toSnapshot());
           }
@@ -145,6 +156,7 @@ public final class StateReplica implements Closeable {
         replacesState
             ? ChangedKeys.mergeDeltas(previous, next, List.of(previous.toSnapshot(), received))
             : received;
+    earlySubscriptions.forEach(subscription -> subscription.deliverChange(next, delta));
     state = next;
     subscriptions.forEach(subscription -> subscription.deliverChange(next, delta));
     waiters.advance(next.version());

@@ -32,20 +32,11 @@ public final class StreamChanges implements MetadataService.Listener {
    * Returns true only if the indices of {@code stream}, and the nodes of their copies, are the same
    * in {@code state} as in the state of {@code version}.
    */
-  @SuppressWarnings("ReferenceEquality")
-  public // States share a map until one of its entries changes.
-  boolean isUnchanged(String stream, long version, ClusterState state) {
-    if (version == state.version()) {
-      return true;
-    }
-    // Readers see a state before listeners do. Meanwhile an outdated node only costs a failover.
-    ClusterState processed = processedState;
-    boolean isTracked =
-        processed.version() >= Math.max(version, state.version())
-            || (version < state.version()
-                && processed.indices() == state.indices()
-                && processed.streams() == state.streams());
-    return isTracked && changeVersions.get(getSlot(stream)) <= Math.min(version, state.version());
+  public boolean isUnchanged(String stream, long version, ClusterState state) {
+    // As an early listener, this lacks a state only before its first call or after a failed one.
+    return version == state.version()
+        || (processedState.version() >= Math.max(version, state.version())
+            && changeVersions.get(getSlot(stream)) <= Math.min(version, state.version()));
   }
 
   /** Returns the counter of every {@link IdleWatch} on this node's copies of {@code stream}. */

@@ -148,6 +148,8 @@ class LookupCostTest {
       search("allow_partial_search_results&preference=_only_nodes:" + node, LOOKUP);
     }
     resetCounts();
+    // This search sees the new state while its listeners still run.
+    cluster.metadata.addListener((_, _) -> search(parameters, LOOKUP).listHitIds());
     cluster.metadata.addIndex(100, "other-1", "other", "a");
     cluster.metadata.applyDelta(
         MetadataDelta.newBuilder().addShards(getPlacement(3).toBuilder().setPrimary("b")));
