@@ -70,8 +70,11 @@ record BestHitsSearch(
     };
   }
 
-  /** Among equal scores the oldest document wins, and a sorted segment ends with those. */
-  void collectByScore() throws IOException {
+  /**
+   * Among equal scores the oldest document wins, and a sorted segment ends with those. With {@code
+   * needsEachThreshold}, a part learns the threshold only at its start.
+   */
+  void collectByScore(boolean needsEachThreshold) throws IOException {
     int end =
         collectFromEnd(
             MIN_RANGE_SIZE,
@@ -79,7 +82,9 @@ record BestHitsSearch(
               SegmentRanking.MinScore minimum =
                   openThreshold(plan, searcher, queue, createPart(range.startDoc(), restEnd))
                       .findMinScore();
-              return minimum == null || (!minimum.mustExceed() && timestamps.isSorted());
+              return minimum == null
+                  || (!minimum.mustExceed() && timestamps.isSorted())
+                  || needsEachThreshold;
             });
     if (end > range.startDoc()) {
       collector.accept(createPart(range.startDoc(), end));

@@ -416,7 +416,7 @@ final class ShardSearch {
     if (matchPlan.hasPhrase()) {
       return false;
     }
-    search.collectByScore();
+    search.collectByScore(ranking.hasOptionalConstants());
     return true;
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Generates documents with arrays, missing values and skew, and searches over them. */
@@ -21,7 +22,7 @@ final class RandomSearches {
       'tags':{'type':'keyword'},'rare':{'type':'keyword'},'address':{'type':'ip'},'note':{'type':'text'},
       'status':{'type':'integer'},'wide':{'type':'long'},'sizes':{'type':'long'},'price':{'type':'double'},
       'noise':{'type':'double'},'ratio':{'type':'float'},'flag':{'type':'boolean'},'due':{'type':'date'},
-      'location':{'type':'geo_point'},'story':{'type':'text'}}}
+      'location':{'type':'geo_point'},'loads':{'type':'float'},'story':{'type':'text'}}}
       """;
 
   /** Two days before the clocks go back in Europe, so some histograms cross the transition. */
@@ -77,6 +78,9 @@ final class RandomSearches {
     random
         .ints(random.nextInt(3), -50, 1_000)
         .forEach(size -> document.withArrayProperty("sizes").add(size));
+    for (JsonNode size : document.path("sizes")) {
+      document.withArrayProperty("loads").add(size.asInt() / 7.0);
+    }
     for (int part = random.nextInt(3); part > 0; part--) {
       // A few frequencies exceed what an impact holds.
       int maxLength = random.nextInt(2_000) == 0 ? 1_500 : 1 + drawSkewed(25);
@@ -238,6 +242,7 @@ final class RandomSearches {
             "status",
             "wide",
             "sizes",
+            "loads",
             "price",
             "ratio");
     return "'sort':[{'%s':{'order':'%s'%s}}%s],"
@@ -250,7 +255,7 @@ final class RandomSearches {
                 "",
                 ",'missing':'_first'",
                 ",'mode':'min'",
-                field.matches("sizes|wide")
+                field.matches("sizes|wide|loads")
                     ? ",'mode':'" + choose("max", "sum", "avg") + "'"
                     : ",'mode':'max'"),
             choose(

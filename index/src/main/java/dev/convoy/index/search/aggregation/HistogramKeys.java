@@ -12,6 +12,8 @@ import java.util.function.LongUnaryOperator;
 final class HistogramKeys {
   private static final double MAX_EXACT_KEY = 0x1p52;
 
+  private static final int CELLS_PER_SPAN = 64;
+
   private HistogramKeys() {}
 
   /**
@@ -73,6 +75,18 @@ final class HistogramKeys {
     long[] distinct = Arrays.stream(intervals).sorted().distinct().toArray();
     long[] keysBySpan =
         Arrays.stream(intervals).map(interval -> Arrays.binarySearch(distinct, interval)).toArray();
+    // Few cells contain the start of a span, so finding a value's span rarely takes a step.
+    long length = starts[starts.length - 1] - starts[0];
+    int cellShift =
+        Long.SIZE - Long.numberOfLeadingZeros(length / ((long) CELLS_PER_SPAN * starts.length));
+    int[] spansByCell = new int[(int) (length >>> cellShift) + 2];
+    for (int cell = 0, span = 0; cell < spansByCell.length; cell++) {
+      while (span + 1 < starts.length
+          && starts[span + 1] <= starts[0] + ((long) cell << cellShift)) {
+        span++;
+      }
+      spansByCell[cell] = span;
+    }
     return new IntervalKeys(values) {
       @Override
       public long getMinKey() {
@@ -86,9 +100,12 @@ final class HistogramKeys {
 
       @Override
       protected void convertValues(long[] keys, int count, double[] scratch) {
-        for (int i = 0, span = 0; i < count; i++) {
-          if (keys[i] < starts[span] || (span + 1 < starts.length && keys[i] >= starts[span + 1])) {
-            span = findSpan(keys[i]);
+        for (int i = 0; i < count; i++) {
+          int span =
+              spansByCell[
+                  (int) Math.min((keys[i] - starts[0]) >>> cellShift, spansByCell.length - 1)];
+          while (span + 1 < starts.length && keys[i] >= starts[span + 1]) {
+            span++;
           }
           keys[i] = keysBySpan[span];
         }

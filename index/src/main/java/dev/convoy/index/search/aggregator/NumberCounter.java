@@ -23,7 +23,7 @@ final class NumberCounter {
 
   private static final int CELL_BITS = 15;
 
-  private static final int FIRST_SAMPLE_SIZE = 256;
+  private static final int FIRST_SAMPLE_SIZE = 48;
 
   private final SearchBudget budget;
   private final Distribution result = new Distribution();
@@ -96,6 +96,8 @@ final class NumberCounter {
         countSample();
       } else {
         sortSample(numbers);
+        // Numbers that repeat are hashed faster.
+        sample = result.getDroppedBitCount() == 0 ? null : numbers;
       }
     } else if (sampleSize == numbers.length) {
       sample = growSample(numbers, Math.min(4 * sampleSize, MAX_TABLE_SIZE));

@@ -14,11 +14,14 @@ import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.LongsRef;
+import org.jspecify.annotations.Nullable;
 
 /** One key per range of stored values: its index. Ranges may overlap. */
 public final class RangeKeys implements KeySource {
   /** Up to this many boundaries, comparing a batch with each beats a search per value. */
   private static final int MAX_COMPARED_COUNT = 12;
+
+  private static final int PADDED_COUNT = 3;
 
   private final ValueSource source;
   private final int rangeCount;
@@ -29,6 +32,12 @@ public final class RangeKeys implements KeySource {
   private final long[] boundaries;
 
   private final int[][] rangesByPiece;
+
+  /**
+   * {@link #rangesByPiece} with {@link #PADDED_COUNT} elements per piece, which are copied without
+   * a branch.
+   */
+  private final int @Nullable [] paddedRanges;
 
   /** Whether each piece is in exactly one range. */
   private final boolean isPartition;
@@ -62,6 +71,12 @@ public final class RangeKeys implements KeySource {
       shard.getBudget().reserveBytes((long) Integer.BYTES * rangesByPiece[piece].length);
     }
     isPartition = Arrays.stream(rangesByPiece).allMatch(ranges -> ranges.length == 1);
+    paddedRanges =
+        Arrays.stream(rangesByPiece).anyMatch(ranges -> ranges.length > PADDED_COUNT)
+            ? null
+            : Arrays.stream(rangesByPiece)
+                .flatMapToInt(ranges -> Arrays.stream(Arrays.copyOf(ranges, PADDED_COUNT)))
+                .toArray();
   }
 
   @Override
@@ -124,6 +139,21 @@ public final class RangeKeys implements KeySource {
 
   private void addRanges(
       long[] pieces, int[] rows, int count, BatchKeys keys, SearchBudget budget) {
+    if (paddedRanges != null) {
+      int[] keyRows = keys.resetToList(PADDED_COUNT * count, budget);
+      long[] ranges = keys.getKeys();
+      int keyCount = 0;
+      for (int i = 0; i < count; i++) {
+        int piece = (int) pieces[i];
+        for (int lane = 0; lane < PADDED_COUNT; lane++) {
+          keyRows[keyCount + lane] = rows[i];
+          ranges[keyCount + lane] = paddedRanges[PADDED_COUNT * piece + lane];
+        }
+        keyCount += rangesByPiece[piece].length;
+      }
+      keys.truncate(keyCount);
+      return;
+    }
     keys.clear();
     for (int i = 0; i < count; i++) {
       if (i == 0 || rows[i] != rows[i - 1] || pieces[i] != pieces[i - 1]) {

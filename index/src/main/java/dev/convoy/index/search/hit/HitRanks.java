@@ -1,10 +1,12 @@
 package dev.convoy.index.search.hit;
 
 import dev.convoy.index.document.GeoPoint;
+import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.Scores;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.SloppyMath;
@@ -21,6 +23,7 @@ interface HitRanks {
   /** The rank of a document that says nothing about others. */
   long NO_RANK = Long.MIN_VALUE;
 
+  long FIRST_RANK = NO_RANK + 1;
   long LAST_RANK = NO_LIMIT - 1;
 
   /** No meridian is shorter per degree, with a margin for the error of computed distances. */
@@ -43,8 +46,7 @@ interface HitRanks {
         }
         return;
       }
-      Arrays.fill(
-          ranks, 0, batch.getCount(), key.missing().equals(SortKey.LAST) ? LAST_RANK : NO_RANK);
+      Arrays.fill(ranks, 0, batch.getCount(), getMissingRank(key));
       int[] rows = column.getRows();
       // A document's values ascend, and the last assignment counts.
       boolean takesLargest = key.mode() == SortKey.Mode.MAX;
@@ -55,21 +57,27 @@ interface HitRanks {
     };
   }
 
-  /** Ranks the sums, or the rounded averages, of integers. */
-  static HitRanks ofSums(ColumnValues column, SortKey key) {
+  /** Ranks sums or averages. Those of integers are rounded. */
+  static HitRanks ofSums(ColumnValues column, FieldType type, SortKey key) {
     long inversion = key.descending() ? -1 : 0;
     return (batch, _, ranks) -> {
       int valueCount = column.readBatch(batch);
       long[] values = column.getValues();
       int[] rows = column.getRows();
-      Arrays.fill(
-          ranks, 0, batch.getCount(), key.missing().equals(SortKey.LAST) ? LAST_RANK : NO_RANK);
+      Arrays.fill(ranks, 0, batch.getCount(), getMissingRank(key));
       for (int start = 0, end; start < valueCount; start = end) {
         long sum = 0;
         long magnitudes = 0;
         for (end = start; end < valueCount && rows[end] == rows[start]; end++) {
           sum += values[end];
           magnitudes |= values[end] ^ (values[end] >> 63);
+        }
+        if (type.isFloatingPoint()) {
+          long stored = reduceFractions(type, key, values, start, end);
+          // An infinite sum ties with the marker of a missing value.
+          ranks[rows[start]] =
+              Double.isFinite(type.decodeDouble(stored)) ? toRank(inversion ^ stored) : NO_RANK;
+          continue;
         }
         long count = (long) end - start;
         boolean mayOverflow =
@@ -120,8 +128,27 @@ interface HitRanks {
     };
   }
 
-  /** The highest longs are reserved, so values there get no rank. */
+  private static long getMissingRank(SortKey key) {
+    return key.hasSubstitute()
+        ? NO_RANK
+        : key.missing().equals(SortKey.LAST) ? LAST_RANK : FIRST_RANK;
+  }
+
+  /** The extreme longs are reserved, so values there get no rank. */
   private static long toRank(long value) {
-    return value >= LAST_RANK ? NO_RANK : value;
+    return value >= LAST_RANK || value == FIRST_RANK ? NO_RANK : value;
+  }
+
+  /** Returns the stored value of what {@link SortSource} reads. */
+  private static long reduceFractions(
+      FieldType type, SortKey key, long[] values, int from, int to) {
+    var statistics = new DoubleSummaryStatistics();
+    for (int i = from; i < to; i++) {
+      statistics.accept(type.decodeDouble(values[i]));
+    }
+    return to == from + 1
+        ? values[from]
+        : type.encodeDouble(
+            key.mode() == SortKey.Mode.SUM ? statistics.getSum() : statistics.getAverage());
   }
 }

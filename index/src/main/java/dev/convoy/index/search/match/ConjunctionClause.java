@@ -4,6 +4,8 @@ import dev.convoy.index.search.common.ColumnValues;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +18,13 @@ final class ConjunctionClause implements SegmentClause {
   private static final int FILTER_COST = 5;
 
   /** Opening a block of a column for a filter costs as much as scanning this many values. */
-  private static final int BLOCK_COST = 100;
+  private static final int BLOCK_COST = 50;
 
   /** Combining windows of this many documents costs as much as scanning one value. */
   private static final int WINDOW_COST_DIVISOR = 32;
+
+  /** With fewer candidates, estimating every clause costs more than their order saves. */
+  private static final int MIN_ORDERED_COST = 8_192;
 
   private final List<SegmentClause> clauses;
   private final SegmentRange range;
@@ -52,6 +57,10 @@ final class ConjunctionClause implements SegmentClause {
       }
       if (leadIndex > 0) {
         clauses.addFirst(clauses.remove(leadIndex));
+      }
+      if (leadCost > MIN_ORDERED_COST && clauses.size() > 1) {
+        orderBySelectivity(
+            clauses.subList(leadCost * FILTER_COST > range.getSize() ? 0 : 1, clauses.size()));
       }
     }
     return leadCost;
@@ -89,6 +98,15 @@ final class ConjunctionClause implements SegmentClause {
     }
     var _ = estimateCost(Long.MAX_VALUE);
     return new Intersection();
+  }
+
+  /** The sooner few documents are left, the fewer columns are scanned whole. */
+  private static void orderBySelectivity(List<SegmentClause> ordered) throws IOException {
+    var selectivities = new IdentityHashMap<SegmentClause, Double>();
+    for (int index = 0; index < ordered.size() && ordered.size() > 1; index++) {
+      selectivities.put(ordered.get(index), ordered.get(index).estimateSelectivity());
+    }
+    ordered.sort(Comparator.comparingDouble(clause -> selectivities.getOrDefault(clause, 0.0)));
   }
 
   private boolean prefersBits(long candidateCount) throws IOException {

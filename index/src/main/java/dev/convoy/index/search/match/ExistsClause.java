@@ -52,6 +52,11 @@ record ExistsClause(DocumentIndex documents, SegmentRange range) implements Segm
   }
 
   @Override
+  public double estimateSelectivity() {
+    return (double) documents.documentCount() / range.leaf().reader().maxDoc();
+  }
+
+  @Override
   public long estimateBitsCost(long maxCost) {
     return documents.list() == null ? range.getSize() / Long.SIZE : 2 * estimateCost(maxCost);
   }

@@ -137,6 +137,7 @@ public final class MatchPlan {
         && ranking.coversMinimum(clauses.minCount())) {
       children.clear();
     }
+    children.addAll(0, ranking.listEssentialFilters());
     return openSegment(
         searcher, range, checksTime, new Filter.And(children), ranking.openClause(), false);
   }

@@ -22,6 +22,11 @@ record NegationClause(SegmentClause excluded, SegmentRange range) implements Seg
   }
 
   @Override
+  public double estimateSelectivity() throws IOException {
+    return 1 - excluded.estimateSelectivity();
+  }
+
+  @Override
   public long estimateBitsCost(long maxCost) throws IOException {
     return excluded.estimateBitsCost(maxCost);
   }

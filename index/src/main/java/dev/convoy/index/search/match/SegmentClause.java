@@ -27,6 +27,11 @@ interface SegmentClause {
     return maxCost;
   }
 
+  /** Returns about the share of the documents that match, or 1/2 if that is not known cheaply. */
+  default double estimateSelectivity() throws IOException {
+    return 0.5;
+  }
+
   /** Needs no estimate, and may be used beside a filter of the same clause. */
   DocumentBits openBits() throws IOException;
 }

@@ -165,6 +165,28 @@ public final class SegmentRanking implements Scores {
         && sum.minCount() == minCount;
   }
 
+  /** Returns whether a higher threshold can make {@link #listEssentialFilters} longer. */
+  public boolean hasOptionalConstants() {
+    return streamOptionalConstants().findAny().isPresent();
+  }
+
+  /** Returns the optional clauses without whose constant score no document can enter the queue. */
+  List<Filter> listEssentialFilters() {
+    float minScore = getMinScore();
+    return streamOptionalConstants()
+        .filter(clause -> maxScore * ScoreBounds.ROUNDING_MARGIN - clause.score() < minScore)
+        .flatMap(clause -> Stream.ofNullable(clause.filter()))
+        .toList();
+  }
+
+  private Stream<ScoreTree.Constant> streamOptionalConstants() {
+    return bounds.getTree() instanceof ScoreTree.Sum sum
+        ? sum.optional().stream()
+            .filter(child -> child instanceof ScoreTree.Constant clause && clause.score() > 0)
+            .map(ScoreTree.Constant.class::cast)
+        : Stream.empty();
+  }
+
   double getConstant() {
     return bounds.getConstant();
   }

@@ -89,6 +89,13 @@ final class TermsClause implements SegmentClause {
   }
 
   @Override
+  public double estimateSelectivity() {
+    return ColumnValues.isTail(range.leaf().reader())
+        ? 0.5
+        : (double) estimateMatchCount(Long.MAX_VALUE) / range.getSize();
+  }
+
+  @Override
   public long estimateBitsCost(long maxCost) {
     // A tail finds a term's postings by scanning the column.
     return (ids.count() > MAX_CURSOR_COUNT && (ids.listed() != null || prefersScan()))

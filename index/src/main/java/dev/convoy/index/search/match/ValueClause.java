@@ -108,6 +108,13 @@ final class ValueClause implements SegmentClause {
   }
 
   @Override
+  public double estimateSelectivity() {
+    return findRanks(range.getSize())
+        ? (double) matchingCount / range.leaf().reader().maxDoc()
+        : 0.5;
+  }
+
+  @Override
   public long estimateBitsCost(long maxCost) {
     return findRanks(maxCost / 4) ? estimateListingCost(selectListedRanks()) : maxCost;
   }
