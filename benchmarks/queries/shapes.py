@@ -9,6 +9,7 @@ from client import Json
 from data_sets import CUSTOMER_COUNT, HOUR_MS, SERVICES, format_customer, format_shipment
 from metric_shapes import METRIC_SHAPES
 from order_shapes import ORDER_SHAPES
+from report_shapes import REPORT_SHAPES
 from security_shapes import SECURITY_SHAPES
 
 # The first requests of each shape have their answers checked.
@@ -137,6 +138,7 @@ SHAPES: dict[str, Callable[[Literals], Search]] = {
     **ORDER_SHAPES,
     **SECURITY_SHAPES,
     **METRIC_SHAPES,
+    **REPORT_SHAPES,
 }
 
 

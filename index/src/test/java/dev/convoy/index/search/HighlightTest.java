@@ -55,6 +55,18 @@ final class HighlightTest {
         .hasSize(1 + (int) words.stream().filter("door"::equals).count());
   }
 
+  @Test
+  void phrasePrefixDoesNotFailTheHighlighter() throws IOException {
+    shard.writeItems(List.of(createItem("a", "{'note':'the door is open'}")));
+
+    assertThat(
+            shard
+                .search(
+                    "{'query':{'match_phrase_prefix':{'note':'door i'}},'highlight':{'fields':{'note':{}}}}")
+                .findValuesAsString("_id"))
+        .containsExactly("a");
+  }
+
   private List<String> highlightNote(String note, String options) throws IOException {
     shard.writeItems(List.of(createItem("a", "{'note':'" + note + "'}")));
     return shard

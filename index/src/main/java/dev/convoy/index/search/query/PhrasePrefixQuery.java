@@ -76,8 +76,10 @@ public final class PhrasePrefixQuery extends Query {
 
   @Override
   public Query rewrite(IndexSearcher searcher) throws IOException {
-    return ((SnapshotSearcher) searcher)
-        .computeOnce(this, Query.class, () -> expandPrefix(searcher));
+    // The highlighter has a searcher of its own.
+    return searcher instanceof SnapshotSearcher shard
+        ? shard.computeOnce(this, Query.class, () -> expandPrefix(shard))
+        : expandPrefix(searcher);
   }
 
   private Query expandPrefix(IndexSearcher searcher) throws IOException {
