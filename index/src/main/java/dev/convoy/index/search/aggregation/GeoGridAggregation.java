@@ -59,7 +59,7 @@ final class GeoGridAggregation extends BucketAggregation {
 
   @Override
   BucketPlan planBuckets(ShardContext shard, List<Aggregator.Factory> childFactories) {
-    PointKeys.Converter converter = isGeohash ? this::findGeohash : this::findTile;
+    var converter = new PointKeys.Converter(isGeohash ? this::findGeohash : this::findTile);
     var cells =
         new PointKeys(
             source.openValues(shard),

@@ -7,19 +7,17 @@ import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteWriter;
+import java.util.function.LongUnaryOperator;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.LeafReaderContext;
 
 /** The keys of a {@code geo_point} field, from 0 to {@code maxKey}. */
 record PointKeys(ValueSource source, long maxKey, Assigner assigner) implements KeySource {
   /** Gives each point one key. */
-  @FunctionalInterface
-  interface Converter extends Assigner {
-    long findKey(long point);
-
+  record Converter(LongUnaryOperator keys) implements Assigner {
     @Override
-    default void addKeys(long point, int row, BatchKeys keys, SearchBudget budget) {
-      keys.addKey(row, findKey(point), budget);
+    public void addKeys(long point, int row, BatchKeys target, SearchBudget budget) {
+      target.addKey(row, keys.applyAsLong(point), budget);
     }
   }
 
@@ -57,7 +55,7 @@ record PointKeys(ValueSource source, long maxKey, Assigner assigner) implements 
       int[] rows = column.getRows();
       if (assigner instanceof Converter converter) {
         for (int i = 0; i < valueCount; i++) {
-          points[i] = converter.findKey(points[i]);
+          points[i] = converter.keys.applyAsLong(points[i]);
         }
         keys.setValues(column, valueCount);
       } else {
