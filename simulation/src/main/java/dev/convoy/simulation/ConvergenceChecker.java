@@ -10,6 +10,7 @@ import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.settings.VoterCounts;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.ConflictErasure;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +59,7 @@ record ConvergenceChecker(World world) {
     for (Region region : world.regions) {
       ClusterState state = region.getState();
       if (!state.streams().equals(leader.streams())
-          || !state.shards().keySet().equals(leader.shards().keySet())
+          || !listSharedShards(state).equals(listSharedShards(leader))
           || state.cluster().getEpoch() != leader.cluster().getEpoch()) {
         return Optional.of(
             "the catalog differs from the leader's in %s; only one of them has the shards %s"
@@ -68,9 +69,10 @@ record ConvergenceChecker(World world) {
           < region.machines.size()) {
         return Optional.of("a running node counts as dead in " + region);
       }
-      for (var shard : state.shards().entrySet()) {
+      for (ShardId shardId : listSharedShards(state)) {
         Optional<String> difference =
-            findShardDifference(region, shard.getKey(), shard.getValue(), sinceNanos);
+            findShardDifference(
+                region, shardId, Objects.requireNonNull(state.shards().get(shardId)), sinceNanos);
         if (difference.isPresent()) {
           return difference;
         }
@@ -191,6 +193,16 @@ record ConvergenceChecker(World world) {
 
   private static boolean isIdle(@Nullable NodeProcess process) {
     return process != null && process.isIdle();
+  }
+
+  /** The copies of a local snapshot belong to one region. */
+  private static List<ShardId> listSharedShards(ClusterState state) {
+    return state.shards().keySet().stream()
+        .filter(
+            shardId ->
+                !DeletedSnapshot.hasCopies(state, shardId.indexUuid())
+                    || !DeletedSnapshot.needsCopies(state, shardId.indexUuid()))
+        .toList();
   }
 
   private static boolean isWriteIndex(ClusterState state, long uuid) {

@@ -36,7 +36,8 @@ final class Machine {
             .setTransportAddress(host.name + ":9300")
             .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
             .setHoldsData(true)
-            .setHasObjectStore(region.world.hasUndelete)
+            .setHasObjectStore(region.world.undelete == World.Undelete.FROM_STORE)
+            .setRestoresFromCopies(region.world.undelete == World.Undelete.FROM_COPIES)
             .build();
   }
 

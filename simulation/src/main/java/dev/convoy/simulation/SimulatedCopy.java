@@ -114,13 +114,17 @@ final class SimulatedCopy implements CopyHost {
 
   void tick() {
     world.reads.checkCopy(this, node.getState());
+    boolean usesStore =
+        world.undelete != World.Undelete.FROM_COPIES || !UndeleteWorkload.includesIndex(getIndex());
     if (world.scheduler.sampleBoolean(0.1)) {
       flush();
-      if (world.compactsHistory()) {
+      if (usesStore && world.compactsHistory()) {
         compaction.startNextStep();
       }
     }
-    store.uploadIfDue();
+    if (usesStore) {
+      store.uploadIfDue();
+    }
     if (writer != null) {
       writer.runMerges();
       writer.primary.reportTimeRangesIfDue();

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecordRequest;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
+import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.protocol.store.UploadPlan;
 import java.util.ArrayList;
@@ -87,6 +89,12 @@ final class SimulatedRebuild implements RebuildHost {
 
   @Override
   public void stageStoredCommit(Callback<StagedCommit> callback) {
+    ShardId source = Restore.findLocalSource(node.getState(), copy.getPlacement());
+    if (source != null) {
+      StoredCommit commit = copy.getPlacement().getCommit();
+      scheduleStep(client.sampleTransferNanos(), () -> stageDeletedShard(source, commit, callback));
+      return;
+    }
     readCommit(
         node.machine,
         copy.getPlacement().getCommit(),
@@ -208,6 +216,24 @@ final class SimulatedRebuild implements RebuildHost {
   @Override
   public void close() {
     stepCount++;
+  }
+
+  private void stageDeletedShard(
+      ShardId source, StoredCommit commit, Callback<StagedCommit> callback) {
+    Region region = node.machine.region;
+    for (Machine holder : region.machines) {
+      SimulatedCopy deleted = region.findCopy(holder.host.name, source);
+      if (deleted != null
+          && !world.network.isBlocked(holder.host, node.machine.host)
+          && deleted.getAppliedEnd() == commit.getEnd()
+          && deleted.getApplied().digest == commit.getDigest()) {
+        world.countEvent("bootstraps from deleted copies");
+        world.histories.recordRestored(copy.shardId, deleted.getApplied());
+        stageHistory(deleted.getContents(), callback);
+        return;
+      }
+    }
+    failStep(callback, "no copy of the deleted shard is reachable");
   }
 
   private void stageHistory(CopyContents contents, Callback<StagedCommit> callback) {

@@ -31,7 +31,9 @@ record SimulatedSnapshotWorker(NodeProcess node) {
       copy.flush();
       copy.requestUpload();
       // The report does not wait for the upload, so the controller has to check it.
-      submitCommand(DeletedSnapshot.createFinalReport(placement, copy.getAppliedEnd()));
+      submitCommand(
+          DeletedSnapshot.createFinalReport(
+              placement, StoreClient.describeCommit(copy.getContents()).build()));
     }
   }
 

@@ -85,6 +85,7 @@ final class UndeleteChecker {
           index.getMergedInto() == 0 || (index.getSourceUuid() == 0 && target.getSourceUuid() == 0),
           () -> "%s merges a restored index [%s] by name".formatted(region, index.getName()));
       if (index.getSourceUuid() != 0
+          && !ClusterState.isDeleted(index)
           && publishedIndices.putIfAbsent(index.getUuid(), index) == null) {
         world.countEvent("restored indices");
       }

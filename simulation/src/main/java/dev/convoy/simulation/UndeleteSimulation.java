@@ -17,7 +17,11 @@ public final class UndeleteSimulation {
   /** Runs one seed. */
   public static Simulation.Result runSeed(long seed, @Nullable PrintStream traceOutput) {
     var scheduler = new Scheduler(seed, traceOutput);
-    var world = new World(scheduler, sampleScenario(scheduler), /* hasUndelete= */ true);
+    var world =
+        new World(
+            scheduler,
+            sampleScenario(scheduler),
+            seed % 3 == 0 ? World.Undelete.FROM_COPIES : World.Undelete.FROM_STORE);
     String failure = Simulation.findFailure(() -> runPhases(world), traceOutput);
     return new Simulation.Result(seed, failure, world.counters);
   }

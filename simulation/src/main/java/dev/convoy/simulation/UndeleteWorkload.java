@@ -34,7 +34,9 @@ final class UndeleteWorkload {
   }
 
   static boolean includesIndex(IndexInfo index) {
-    return NAMES.stream().anyMatch(ClusterState.getAccessName(index)::startsWith);
+    // A deleted generation is in no stream.
+    return NAMES.stream()
+        .anyMatch(ClusterState.getAccessName(index).replaceFirst("^\\.ds-", "")::startsWith);
   }
 
   void scheduleOperations() {

@@ -15,13 +15,20 @@ import java.util.function.Consumer;
 
 /** Everything that one run's components share. */
 final class World {
+  enum Undelete {
+    OFF,
+    FROM_STORE,
+    /** The indices of {@link UndeleteWorkload} are neither uploaded nor compacted. */
+    FROM_COPIES
+  }
+
   static final List<String> REGION_NAMES = List.of("home", "east", "west");
 
   final Scheduler scheduler;
   final Scenario scenario;
 
   /** Whether the nodes announce their object store, so that deletions leave snapshots. */
-  final boolean hasUndelete;
+  final Undelete undelete;
 
   final Network network;
   final EventShipper shipper;
@@ -52,11 +59,11 @@ final class World {
   private final Map<String, Machine> machinesByAddress = new HashMap<>();
 
   World(Scheduler scheduler, Scenario scenario) {
-    this(scheduler, scenario, /* hasUndelete= */ false);
+    this(scheduler, scenario, Undelete.OFF);
   }
 
-  World(Scheduler scheduler, Scenario scenario, boolean hasUndelete) {
-    this.hasUndelete = hasUndelete;
+  World(Scheduler scheduler, Scenario scenario, Undelete undelete) {
+    this.undelete = undelete;
     this.scheduler = scheduler;
     this.scenario = scenario;
     this.network = new Network(scheduler);

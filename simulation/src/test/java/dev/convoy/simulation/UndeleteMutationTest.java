@@ -13,12 +13,17 @@ class UndeleteMutationTest extends MutationTestCase {
         new Mutation(
             "a commit is final before it reaches the primary's log",
             "controller.restore.DeletedIndices",
-            "|| placement.getCommit().getEnd() < reported.getEnd()",
+            "placement.getCommit().getEnd() >= reported.getLog().getEnd()",
+            "true"),
+        new Mutation(
+            "a local restore is published before its copies are filled",
+            "controller.restore.Restores",
+            "&& shard.getCommit().getEnd() == 0",
             ""),
         new Mutation(
             "the empty copy of a restored shard answers reads",
             "replication.ReplicationNode",
-            "&& placement.getCommit().getEnd() == 0",
+            "&& !isRestored && placement.getCommit().getEnd() == 0",
             ""));
   }
 

@@ -8,6 +8,7 @@ import dev.convoy.model.LogLineage;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
@@ -55,6 +56,11 @@ public final class CompactionPlanner {
     ShardPlacement placement = state.shards().get(copy.shardId);
     IndexInfo index = state.indices().get(copy.shardId.indexUuid());
     if (placement == null || index == null) {
+      return IDLE;
+    }
+    DetachedIndex detached = state.detachedIndices().get(index.getUuid());
+    if (detached != null && detached.getIsLocal()) {
+      // A store was configured after the deletion. A compaction would change the snapshot's log.
       return IDLE;
     }
     StoredCommit commit = placement.getCommit();

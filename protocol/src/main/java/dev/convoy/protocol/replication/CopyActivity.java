@@ -17,6 +17,9 @@ final class CopyActivity {
   private final Map<IdleGroup.Key, IdleGroup> groups = new LinkedHashMap<>();
   private final IdleGroup frozenCopies = new IdleGroup(new IdleGroup.Frozen(), CopyStatus.NEVER);
 
+  private final IdleGroup detachedCopies =
+      new IdleGroup(new IdleGroup.Detached(), CopyStatus.NEVER);
+
   /** Returns a time before which the leader made no catalog change that the node's state lacks. */
   long getStateFreshAtNanos() {
     return frozenCopies.getFreshAtNanos();
@@ -28,6 +31,10 @@ final class CopyActivity {
 
   void deactivateFrozenCopy(ShardCopy copy) {
     deactivate(copy, frozenCopies);
+  }
+
+  void deactivateDetachedCopy(ShardCopy copy) {
+    deactivate(copy, detachedCopies);
   }
 
   /** Makes {@code copy} idle unless its group's freshness would overstate its own. */

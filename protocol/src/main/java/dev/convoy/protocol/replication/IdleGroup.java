@@ -19,6 +19,9 @@ final class IdleGroup {
   /** The key of the copies that have their final log. They depend on the node's state alone. */
   record Frozen() implements Key {}
 
+  /** The key of a follower's copies of deleted indices, which are never fresh. */
+  record Detached() implements Key {}
+
   final Key key;
 
   final SequencedSet<ShardCopy> copies = new LinkedHashSet<>();

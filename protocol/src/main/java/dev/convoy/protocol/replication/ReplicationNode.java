@@ -363,6 +363,7 @@ public final class ReplicationNode {
             : createCopy(
                 shardId,
                 placement,
+                index,
                 previous,
                 isNewIndex(previous, index) ? previousStateFreshAtNanos : CopyStatus.NEVER);
     copy.handleEvent(() -> copy.updatePlacement(placement, index));
@@ -406,7 +407,11 @@ public final class ReplicationNode {
   }
 
   private ShardCopy createCopy(
-      ShardId shardId, ShardPlacement placement, ClusterState previous, long freshAtNanos) {
+      ShardId shardId,
+      ShardPlacement placement,
+      IndexInfo index,
+      ClusterState previous,
+      long freshAtNanos) {
     // No earlier boot can have acknowledged anything for a shard that this boot saw appear.
     boolean isFoundingVoter =
         previous.version() != 0
@@ -419,8 +424,9 @@ public final class ReplicationNode {
             new RecoveredCopy(shardId, host.getCopyId(), 0, 0), placement, host, isFoundingVoter);
     // Readers see the copy at once, so its first mark precedes the permission to read it.
     host.getStatus().recordFreshness(freshAtNanos, 0, 0);
-    // A restored shard begins with its stored commit, and is not empty.
-    if (isFoundingVoter && placement.getCommit().getEnd() == 0) {
+    // A restored shard is not empty. Without an object store, its placement does not show that.
+    boolean isRestored = index.getSourceUuid() != 0 && !index.hasFollow();
+    if (isFoundingVoter && !isRestored && placement.getCommit().getEnd() == 0) {
       host.getStatus().allowReadsFrom(0);
     }
     return copy;

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.freeze.FrozenLogs;
@@ -125,6 +126,11 @@ final class ShardCopy {
 
   @Nullable Primary findActivePrimary() {
     return role instanceof Primary primary && primary.isActive() ? primary : null;
+  }
+
+  /** Returns whether the log is frozen, or is retained by a follower and so has no upstream. */
+  boolean needsNoVouches() {
+    return freeze.hasFinalLog() || (getIndex().hasFollow() && ClusterState.isDeleted(getIndex()));
   }
 
   @Nullable Primary findLeaderPrimary() {
@@ -490,11 +496,16 @@ final class ShardCopy {
     }
     Subscription subscription = intake.findSubscription();
     Primary leaderPrimary = findLeaderPrimary();
-    if (freeze.hasFinalLog()) {
+    if (needsNoVouches()) {
       // A subscription that was refused is repeated by the next maintenance tick.
-      if (host.getAppliedEnd() == log.getEnd()
-          && (subscription != null) == (role instanceof CopyRole.Passive)) {
+      if (host.getAppliedEnd() != log.getEnd()
+          || (subscription != null) != (role instanceof CopyRole.Passive)) {
+        return;
+      }
+      if (freeze.hasFinalLog()) {
         node.activity.deactivateFrozenCopy(this);
+      } else {
+        node.activity.deactivateDetachedCopy(this);
       }
     } else if (leaderPrimary != null) {
       node.activity.tryDeactivate(

@@ -1,5 +1,7 @@
 package dev.convoy.protocol.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
@@ -8,6 +10,7 @@ import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.SnapshotCommand;
+import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +20,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * The indices that one deletion has removed: a plain index, one generation or a whole stream.
+ * The indices that one deletion has removed: a plain index, one generation or a whole stream. Their
+ * data is in the object store or, in a {@link #isLocal local} snapshot, in their retained copies.
  *
  * @param indices oldest first, and never empty
  */
@@ -97,18 +101,32 @@ public record DeletedSnapshot(List<DetachedIndex> indices) {
     return deletedName + "-" + ShardId.formatUuid(uuid);
   }
 
-  /** Returns whether index {@code uuid} has a snapshot that lacks a shard's final commit. */
-  public static boolean lacksFinalCommit(ClusterState state, long uuid) {
+  /** Returns whether a snapshot or a running restore needs the copies of index {@code uuid}. */
+  public static boolean needsCopies(ClusterState state, long uuid) {
     DetachedIndex detached = state.detachedIndices().get(uuid);
-    return detached != null
-        && detached.hasDeletion()
-        && !detached.getShardsList().stream().allMatch(DetachedIndex.Shard::getIsFinal);
+    if (detached == null) {
+      return false;
+    }
+    return detached.hasDeletion()
+        ? detached.getIsLocal() || lacksFinalCommit(detached)
+        : detached.getIsLocal() && Restore.isRunning(detached);
   }
 
-  /** Returns whether the copies of the deleted index {@code uuid} still have to be stored. */
-  public static boolean awaitsUpload(ClusterState state, long uuid) {
+  /** Returns whether index {@code uuid} has copies, and is deleted or not yet published. */
+  public static boolean hasCopies(ClusterState state, long uuid) {
     IndexInfo retained = state.indices().get(uuid);
-    return retained != null && ClusterState.isDeleted(retained) && lacksFinalCommit(state, uuid);
+    return retained != null && ClusterState.isDeleted(retained);
+  }
+
+  /** Returns whether a primary of the detached index {@code uuid} has yet to report its log. */
+  public static boolean awaitsUpload(ClusterState state, long uuid) {
+    return hasCopies(state, uuid)
+        && needsCopies(state, uuid)
+        && lacksFinalCommit(requireNonNull(state.detachedIndices().get(uuid)));
+  }
+
+  private static boolean lacksFinalCommit(DetachedIndex detached) {
+    return !detached.getShardsList().stream().allMatch(DetachedIndex.Shard::getIsFinal);
   }
 
   /** Returns the shards of which {@code nodeName} must store and report the final commit. */
@@ -131,15 +149,16 @@ public record DeletedSnapshot(List<DetachedIndex> indices) {
     return due;
   }
 
-  /** Returns the report of the primary of {@code placement}, whose log reaches {@code end}. */
-  public static SnapshotCommand.Builder createFinalReport(ShardPlacement placement, long end) {
+  /** Returns the report of the primary of {@code placement}, which has flushed {@code log}. */
+  public static SnapshotCommand.Builder createFinalReport(
+      ShardPlacement placement, StoredCommit log) {
     SnapshotCommand.Builder report = SnapshotCommand.newBuilder();
     report
         .getRecordFinalEndsBuilder()
         .addShardsBuilder()
         .setKey(placement.getKey())
         .setTerm(placement.getTerm())
-        .setEnd(end);
+        .setLog(log);
     return report;
   }
 
@@ -157,17 +176,26 @@ public record DeletedSnapshot(List<DetachedIndex> indices) {
     return ClusterState.getAccessName(indices.getFirst().getIndex());
   }
 
+  public boolean isLocal() {
+    return indices.getFirst().getIsLocal();
+  }
+
+  /** Returns whether this is a local snapshot, and an index of it has lost its copies. */
+  public boolean lacksCopies(ClusterState state) {
+    return isLocal()
+        && !indices.stream().allMatch(index -> hasCopies(state, index.getIndex().getUuid()));
+  }
+
   public State getState(ClusterState state) {
     if (indices.stream().anyMatch(index -> awaitsUpload(state, index.getIndex().getUuid()))) {
       return State.IN_PROGRESS;
     }
     // A generation that returned in a merge and was deleted again belongs to the later snapshot.
     return indices.size() < indices.getFirst().getIndexCount()
+            || lacksCopies(state)
             || indices.stream()
                 .anyMatch(
-                    index ->
-                        index.getDeletion().getWasIncomplete()
-                            || lacksFinalCommit(state, index.getIndex().getUuid()))
+                    index -> index.getDeletion().getWasIncomplete() || lacksFinalCommit(index))
         ? State.PARTIAL
         : State.SUCCESS;
   }

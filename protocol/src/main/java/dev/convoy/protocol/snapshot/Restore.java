@@ -5,6 +5,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.FailRestore;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.store.ObjectKey;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A restore of one stream or index that is running or has failed. A finished one leaves no record.
@@ -84,7 +86,10 @@ public record Restore(List<DetachedIndex> indices) {
     List<CopyTask> tasks = new ArrayList<>();
     for (DetachedIndex target : state.detachedIndices().values()) {
       for (int shard = 0;
-          ownRank >= 0 && isRunning(target) && shard < target.getShardsCount();
+          ownRank >= 0
+              && isRunning(target)
+              && !target.getIsLocal()
+              && shard < target.getShardsCount();
           shard++) {
         var shardId = new ShardId(target.getIndex().getUuid(), shard);
         if (!target.getShards(shard).getIsFinal()
@@ -101,6 +106,21 @@ public record Restore(List<DetachedIndex> indices) {
       }
     }
     return tasks;
+  }
+
+  /**
+   * Returns the deleted shard whose copies hold the commit of {@code placement}, or null if that
+   * commit is empty or has objects.
+   */
+  public static @Nullable ShardId findLocalSource(ClusterState state, ShardPlacement placement) {
+    DetachedIndex target = state.detachedIndices().get(placement.getKey().getIndexUuid());
+    StoredCommit commit = placement.getCommit();
+    return target != null
+            && target.hasRestore()
+            && commit.getEnd() > 0
+            && commit.getManifestKey().isEmpty()
+        ? new ShardId(target.getRestore().getSnapshotIndexUuid(), placement.getKey().getShard())
+        : null;
   }
 
   public static SnapshotCommand.Builder createFailureCommand(long id, String reason) {

@@ -66,7 +66,7 @@ public final class ErasureReport {
             .distinct()
             .toList();
     boolean isStorePending =
-        retainedShards.stream().anyMatch(ShardPlacement::hasCommit)
+        retainedShards.stream().anyMatch(shard -> !shard.getCommit().getManifestKey().isEmpty())
             || responses.stream().anyMatch(entry -> entry.getValue().getHasDeletedShardObjects());
     addSnapshots(report, state, _ -> true);
     // Erasure never rewrites a repository, so these do not keep it pending.

@@ -180,7 +180,8 @@ public final class MetadataNode implements MetadataService, Closeable {
         .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
         .setRunsController(controller != null)
         .setHoldsData(config.holdsData())
-        .setHasObjectStore(config.holdsData() && config.objectStore() != null);
+        .setHasObjectStore(config.holdsData() && config.objectStore() != null)
+        .setRestoresFromCopies(config.holdsData() && config.objectStore() == null);
     return sendUntilAdmitted(command.build(), this::recordRegistrationRefusal)
         .thenCompose(
             result -> {

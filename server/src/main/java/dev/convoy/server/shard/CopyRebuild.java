@@ -1,15 +1,18 @@
 package dev.convoy.server.shard;
 
+import dev.convoy.index.CommitFiles;
 import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.engine.segment.CommitVerifier;
 import dev.convoy.index.engine.segment.IntactHistory;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
@@ -18,8 +21,10 @@ import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecordRequest;
+import dev.convoy.protocol.replication.log.Quorum;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
 import dev.convoy.protocol.replication.log.SavedLog;
+import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.server.copy.FailStop;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.reconcile.PrefixRollback;
@@ -37,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
@@ -179,7 +185,7 @@ final class CopyRebuild implements RebuildHost {
                   context.directory.getDamageDirectory().findNewestCopy(shardId);
               if (source != null && source.log() != null) {
                 try (ShardIndex index = context.openIndex(salvageDirectory, shardId)) {
-                  fetchMissingRecords(index, source.log().getStart(), addresses);
+                  fetchMissingRecords(index, shardId, source.log().getStart(), addresses);
                 }
               }
               return openStagedCommit(salvageDirectory);
@@ -260,6 +266,17 @@ final class CopyRebuild implements RebuildHost {
   }
 
   private void stageDownload(boolean allowsPrefix, Callback<StagedCommit> callback) {
+    ClusterState state = context.metadata.getState();
+    ShardPlacement placement =
+        state.shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance());
+    ShardId source = Restore.findLocalSource(state, placement);
+    if (source != null) {
+      stagingDirectory = salvageDirectory;
+      deliverResult(
+          runAsync(context.mergers, () -> stageDeletedShard(source, placement.getCommit())),
+          callback);
+      return;
+    }
     Path directory = context.directory.getRebuildDirectory(shardId);
     stagingDirectory = directory;
     CompletableFuture<?> files =
@@ -276,6 +293,31 @@ final class CopyRebuild implements RebuildHost {
                         : CompletableFuture.failedFuture(failure))
             .thenCompose(_ -> runAsync(context.rebuilders, () -> openStagedCommit(directory))),
         callback);
+  }
+
+  /** Links this node's files of {@code source}, and fetches the rest of {@code commit}. */
+  private StagedCommit stageDeletedShard(ShardId source, StoredCommit commit) throws IOException {
+    HostedCopy local = context.copies.find(source);
+    try (CommitFiles files = local == null ? null : local.getIndex().acquireCommit()) {
+      stageLinks(salvageDirectory, files == null ? List.of() : files.listFiles());
+    }
+    ClusterState state = context.metadata.getState();
+    List<String> addresses =
+        Stream.ofNullable(state.shards().get(source))
+            .flatMap(placement -> Quorum.listHolders(placement).stream())
+            .flatMap(holder -> Stream.ofNullable(state.nodes().get(holder)))
+            .filter(NodeInfo::getAlive)
+            .map(NodeInfo::getTransportAddress)
+            .toList();
+    try (ShardIndex index = context.openIndex(salvageDirectory, shardId)) {
+      fetchMissingRecords(index, source, commit.getEnd(), addresses);
+      if (index.getFlushedEnd() != commit.getEnd() || readEndDigest(index) != commit.getDigest()) {
+        throw new IOException(
+            "no copy of the deleted shard [%s] has its log up to end %d"
+                .formatted(source, commit.getEnd()));
+      }
+    }
+    return openStagedCommit(salvageDirectory);
   }
 
   private Path retainIntactPrefix(Path directory) throws IOException {
@@ -321,13 +363,16 @@ final class CopyRebuild implements RebuildHost {
     }
   }
 
-  /** Applies and flushes what the nodes at {@code addresses} hold below {@code limit}. */
-  private void fetchMissingRecords(ShardIndex index, long limit, List<String> addresses)
-      throws IOException {
+  /**
+   * Applies and flushes what the nodes at {@code addresses} hold of {@code source} below {@code
+   * limit}.
+   */
+  private void fetchMissingRecords(
+      ShardIndex index, ShardId source, long limit, List<String> addresses) throws IOException {
     long digest = readEndDigest(index);
     int position = 0;
     while (position < addresses.size() && index.getAppliedEnd() < limit && !isClosed) {
-      var request = new RecordRequest(shardId, index.getAppliedEnd(), digest);
+      var request = new RecordRequest(source, index.getAppliedEnd(), digest);
       RecordBatch records =
           RepairRecords.fetchRecords(context.transport, addresses.get(position), request).join();
       // A node that lacked the previous records may have the next ones.

@@ -21,7 +21,7 @@ public final class SnapshotModule implements Closeable {
   private final RepositoryClients clients;
   private final List<Closeable> components = new ArrayList<>();
 
-  /** Without {@code store}, the node only reads repositories. */
+  /** Without {@code store}, the node takes no snapshot into a repository, and restores none. */
   public SnapshotModule(
       NodeConfig config,
       MetadataService metadata,
@@ -43,6 +43,8 @@ public final class SnapshotModule implements Closeable {
       metadata.addListener((state, _) -> worker.startAttempts(state));
       worker.startAttempts(metadata.getState());
       components.add(worker);
+    }
+    if (config.holdsData()) {
       components.add(
           new SnapshotWorker(config.nodeName(), metadata, shards, store, clients, executors));
     }

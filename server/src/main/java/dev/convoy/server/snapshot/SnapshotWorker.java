@@ -1,12 +1,20 @@
 package dev.convoy.server.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.index.CommitFiles;
+import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.SnapshotCommand;
+import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.protocol.snapshot.Restore;
@@ -17,9 +25,14 @@ import dev.convoy.server.store.CommitRepository;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.DamagedObjectException;
 import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the last writes of deleted shards, and copies this node's share of each restore. */
 final class SnapshotWorker implements Closeable {
@@ -28,7 +41,7 @@ final class SnapshotWorker implements Closeable {
 
   private final MetadataService metadata;
   private final ShardService shards;
-  private final CommitStore store;
+  private final @Nullable CommitStore store;
   private final RepositoryClients clients;
   private final ScheduledExecutorService thread;
 
@@ -36,7 +49,7 @@ final class SnapshotWorker implements Closeable {
       String nodeName,
       MetadataService metadata,
       ShardService shards,
-      CommitStore store,
+      @Nullable CommitStore store,
       RepositoryClients clients,
       NodeExecutors executors) {
     this.metadata = metadata;
@@ -90,19 +103,46 @@ final class SnapshotWorker implements Closeable {
       throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no active primary");
     }
     long end = copy.getIndex().getAppliedEnd();
-
     // A flush also succeeds if its upload fails.
     return copy.flush()
+        .thenApplyAsync(_ -> describeFlushedLog(copy.getIndex()), thread)
         .thenCompose(
-            _ -> {
-              ShardPlacement current =
-                  metadata.getState().shards().getOrDefault(shardId, placement);
-              if (current.getCommit().getEnd() < end || current.getDamagedObjectsCount() > 0) {
+            log -> {
+              ClusterState state = metadata.getState();
+              ShardPlacement current = state.shards().getOrDefault(shardId, placement);
+              boolean isLocal =
+                  state
+                      .detachedIndices()
+                      .getOrDefault(shardId.indexUuid(), DetachedIndex.getDefaultInstance())
+                      .getIsLocal();
+              boolean isStored =
+                  current.getCommit().getEnd() >= end && current.getDamagedObjectsCount() == 0;
+              if (log.getEnd() < end || !(isLocal || isStored)) {
                 throw ConvoyException.shardUnavailable(
                     "the upload of shard [" + shardId + "] has failed");
               }
-              return submitCommand(DeletedSnapshot.createFinalReport(placement, end));
+              return submitCommand(DeletedSnapshot.createFinalReport(placement, log));
             });
+  }
+
+  private static StoredCommit describeFlushedLog(ShardIndex index) {
+    try (CommitFiles files = index.acquireCommit()) {
+      if (files == null) {
+        return StoredCommit.getDefaultInstance();
+      }
+      long sizeBytes = 0;
+      for (Path file : files.listFiles()) {
+        sizeBytes += Files.size(file);
+      }
+      return StoredCommit.newBuilder()
+          .setEnd(files.getEnd())
+          .setDigest(files.getDigest())
+          .setMarks(ByteString.copyFrom(files.getMarks().toBytes()))
+          .setSizeBytes(sizeBytes)
+          .build();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Only damage to the snapshot ends a restore. An outage of the store passes. */
@@ -115,7 +155,7 @@ final class SnapshotWorker implements Closeable {
                     Repositories.getRepository(metadata.getState(), task.repository())
                         .getLocation())
                 .objects();
-    return store
+    return requireNonNull(store)
         .restoreCommit(task, source)
         .thenApply(task::createReport)
         .exceptionallyCompose(

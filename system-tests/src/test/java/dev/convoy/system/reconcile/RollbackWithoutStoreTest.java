@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -16,7 +14,7 @@ class RollbackWithoutStoreTest {
 
   @Test
   void everyCopyOfAFormerLeaderWithATailFollowsAgain() throws IOException {
-    removeStores();
+    cluster.restartWithoutStores();
     getOrders("home").writeAll("index", "1=shared");
     cluster.waitUntilConverged("orders");
     cluster.getControl().partition("home", "east");
@@ -40,19 +38,6 @@ class RollbackWithoutStoreTest {
         () ->
             assertThat(cluster.getClient("home").get("/orders/_count").path("count").asInt())
                 .isEqualTo(3));
-  }
-
-  private void removeStores() throws IOException {
-    var nodes = cluster.listRunningNodes();
-    cluster.getControl().down();
-    for (String node : nodes) {
-      Path file = cluster.getDataDirectory(node).resolveSibling("node.yaml");
-      String configuration =
-          Files.readString(file).replaceAll("(object_store|remote_stores):\n(  .*\n)+", "");
-      assertThat(configuration).doesNotContain("bucket");
-      Files.writeString(file, configuration);
-    }
-    cluster.getControl().up();
   }
 
   private Documents getOrders(String region) {

@@ -35,6 +35,7 @@ import dev.convoy.protocol.controller.placement.DiskShares;
 import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -204,28 +205,30 @@ public final class CatalogMirror {
 
   /**
    * Removes each of the {@link RetainedDeletions} unless the leader lists its index or {@link
-   * #mayLeaderAdopt may adopt it}. A stream of that name may have been renamed only after the first
-   * attempt to update the index. Only a snapshot removes a local index.
+   * #mustRetain it is still needed}. A stream of that name may have been renamed only after the
+   * first attempt to update the index. Only a snapshot removes a local index.
    */
   private void resolveRetainedDeletions(boolean isSnapshot) {
     transaction.getState().listDeletedIndices().stream()
         .flatMap(index -> Stream.ofNullable(updatedIndices.get(index.getUuid())))
         .forEach(this::updateExistingIndex);
     transaction.getState().listDeletedIndices().stream()
-        .filter(index -> (isSnapshot || index.hasFollow()) && !mayLeaderAdopt(index))
+        .filter(index -> (isSnapshot || index.hasFollow()) && !mustRetain(index))
         .forEach(transaction::removeIndex);
   }
 
   /**
    * Returns whether {@code index} is a retained deletion that the leader does not list, while a
-   * third cluster may have written in that index, or may yet do so.
+   * snapshot needs its copies or a third cluster may void the deletion.
    */
-  private boolean mayLeaderAdopt(IndexInfo index) {
+  private boolean mustRetain(IndexInfo index) {
     return ClusterState.isDeleted(index)
         && index.hasFollow()
-        && !index.getRetainedDeletion().getIsForUploadOnly()
         && !updatedIndices.containsKey(index.getUuid())
-        && !RetainedDeletions.areDeletionsFinal(leader, transaction.getCluster().getName());
+        && (DeletedSnapshot.needsCopies(transaction.getState(), index.getUuid())
+            || (!index.getRetainedDeletion().getIsForUploadOnly()
+                && !RetainedDeletions.areDeletionsFinal(
+                    leader, transaction.getCluster().getName())));
   }
 
   private boolean isSettingOfSkippedIndex(String changeKey) {
@@ -283,7 +286,7 @@ public final class CatalogMirror {
       IndexInfo remote = updatedIndices.get(uuid);
       if (index != null
           && (remote == null
-              ? wasKnownToLeader(index) && !mayLeaderAdopt(index)
+              ? wasKnownToLeader(index) && !mustRetain(index)
               : RetainedDeletions.isOtherCopy(index, remote))) {
         deleted.add(index);
       }

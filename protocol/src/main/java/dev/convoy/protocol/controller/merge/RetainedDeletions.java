@@ -34,7 +34,7 @@ import java.util.TreeSet;
  * followers. Its holder reports it to the next leader, and then mirrors that leader's entry or
  * removes it once {@link #areDeletionsFinal}.
  *
- * <p>The copies also stay until the store has their writes; see {@link DeletedIndices}.
+ * <p>The copies also stay while a snapshot needs them; see {@link DeletedIndices}.
  *
  * <p>A holder that leads again keeps the copies until every member has reported. If it adopts the
  * index from one of them, the entry is {@link #mayBeRevived revived} with those copies.
@@ -73,7 +73,7 @@ public final class RetainedDeletions {
               && mayBeVoided(transaction, index)
               && !hasTimedOut(transaction, index);
       hasVoidableDeletion |= isVoidable;
-      if (DeletedSnapshot.awaitsUpload(state, uuid)
+      if (DeletedSnapshot.needsCopies(state, uuid)
           && (!isDiskFull
               || transaction.getRunningMillis() - deletion.getRunningMillis()
                   < FULL_DISK_UPLOAD_MILLIS)) {
@@ -151,8 +151,7 @@ public final class RetainedDeletions {
       UnfollowedCopies.checkDeletable(transaction, index);
     }
     boolean mayHoldTail = isRetainable(transaction, index, isExpiry);
-    if (!mayHoldTail
-        && !DeletedSnapshot.lacksFinalCommit(transaction.getState(), index.getUuid())) {
+    if (!mayHoldTail && !DeletedSnapshot.needsCopies(transaction.getState(), index.getUuid())) {
       Indices.remove(transaction, index);
       return;
     }

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.FinalEnds;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.leadership.Completeness;
@@ -20,12 +21,18 @@ import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Interval;
 import dev.convoy.protocol.controller.state.RunningClock;
 import dev.convoy.protocol.controller.state.Transaction;
+import dev.convoy.protocol.replication.log.Quorum;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a {@link DeletedSnapshot} of each stream or index that this cluster deletes as the leader,
@@ -33,13 +40,18 @@ import java.util.function.ToLongFunction;
  *
  * <p>A deletion begins a term in each shard. Its primary knows of the deletion and takes no write,
  * so a commit that reaches the log which it has inherited is final. Until then, {@link
- * RetainedDeletions} keeps the copies.
+ * RetainedDeletions} keeps the copies. Without an object store it keeps them for the whole period,
+ * unless their disks run low.
  */
 public final class DeletedIndices {
   /** Above this count of detached indices, the oldest snapshots expire early. */
   static final int MAX_INDEX_COUNT = 100_000;
 
+  private static final System.Logger LOGGER = System.getLogger(DeletedIndices.class.getName());
   private static final long EXPIRY_INTERVAL_MILLIS = 1_000;
+
+  /** Each interval ends the oldest tenth of the local snapshots on low disks, and at least one. */
+  private static final int LOW_DISK_EXPIRY_DIVISOR = 10;
 
   private final Interval expiryInterval = new Interval(EXPIRY_INTERVAL_MILLIS);
 
@@ -70,17 +82,26 @@ public final class DeletedIndices {
       ShardPlacement placement = state.shards().get(shardId);
       if (placement == null
           || !DeletedSnapshot.awaitsUpload(state, shardId.indexUuid())
-          || placement.getTerm() != reported.getTerm()
-          || placement.getCommit().getEnd() < reported.getEnd()
-          || placement.getDamagedObjectsCount() > 0) {
+          || placement.getTerm() != reported.getTerm()) {
         continue;
       }
       DetachedIndex.Builder updated =
           requireNonNull(state.detachedIndices().get(shardId.indexUuid())).toBuilder();
-      if (!updated.getShards(shardId.shard()).getIsFinal()) {
-        updated.getShardsBuilder(shardId.shard()).setCommit(placement.getCommit()).setIsFinal(true);
-        transaction.putDetachedIndex(updated.build());
+      boolean isStored =
+          placement.getCommit().getEnd() >= reported.getLog().getEnd()
+              && placement.getDamagedObjectsCount() == 0;
+      if (updated.getShards(shardId.shard()).getIsFinal() || !(isStored || updated.getIsLocal())) {
+        continue;
       }
+      DetachedIndex.Shard.Builder shard = updated.getShardsBuilder(shardId.shard());
+      if (updated.hasRestore()) {
+        LocalRestores.finishShard(transaction, placement, shard, reported.getLog());
+      } else {
+        shard
+            .setCommit(updated.getIsLocal() ? reported.getLog() : placement.getCommit())
+            .setIsFinal(true);
+      }
+      transaction.putDetachedIndex(updated.build());
     }
   }
 
@@ -88,7 +109,10 @@ public final class DeletedIndices {
     removeSnapshot(transaction, DeletedSnapshot.resolveName(transaction.getState(), name));
   }
 
-  /** Removes the expired snapshots, except those that a restore is reading. */
+  /**
+   * Removes the snapshots that have expired, except those that a restore is reading, and the local
+   * ones that have lost their copies or fill a disk.
+   */
   public void removeExpiredIfDue(Transaction transaction) {
     ClusterState state = transaction.getState();
     if (state.detachedIndices().isEmpty()
@@ -98,10 +122,20 @@ public final class DeletedIndices {
     long maxDeletedMillis =
         transaction.getRunningMillis()
             - ClusterSettings.getUndeletePeriod(state.cluster()).toMillis();
+    Set<String> lowDiskNodes =
+        state.nodes().values().stream()
+            .filter(node -> node.getAlive() && node.getDiskLevel() != NodeInfo.DiskLevel.NORMAL)
+            .map(NodeInfo::getName)
+            .collect(Collectors.toSet());
+    Predicate<DetachedIndex> mayExpireEarly =
+        index ->
+            index.getIsLocal()
+                && (!lowDiskNodes.isEmpty()
+                    || !DeletedSnapshot.hasCopies(state, index.getIndex().getUuid()));
     if (state.detachedIndices().size() <= MAX_INDEX_COUNT
         && state.detachedIndices().values().stream()
-            .noneMatch(
-                index -> index.hasDeletion() && index.getRunningMillis() <= maxDeletedMillis)) {
+            .filter(DetachedIndex::hasDeletion)
+            .noneMatch(mayExpireEarly.or(index -> index.getRunningMillis() <= maxDeletedMillis))) {
       return;
     }
     Map<String, DeletedSnapshot> unused = DeletedSnapshot.listSnapshots(state);
@@ -110,13 +144,33 @@ public final class DeletedIndices {
         .forEach(restore -> unused.remove(restore.getSnapshotName()));
     ToLongFunction<DeletedSnapshot> deletedMillis =
         snapshot -> snapshot.indices().getFirst().getRunningMillis();
+    List<DeletedSnapshot> onLowDisks = new ArrayList<>();
     for (DeletedSnapshot snapshot :
         unused.values().stream().sorted(Comparator.comparingLong(deletedMillis)).toList()) {
       if (deletedMillis.applyAsLong(snapshot) <= maxDeletedMillis
-          || transaction.getState().detachedIndices().size() > MAX_INDEX_COUNT) {
+          || transaction.getState().detachedIndices().size() > MAX_INDEX_COUNT
+          || snapshot.lacksCopies(state)) {
         removeSnapshot(transaction, snapshot);
+      } else if (snapshot.isLocal() && hasCopyOn(transaction, snapshot, lowDiskNodes)) {
+        onLowDisks.add(snapshot);
       }
     }
+    for (DeletedSnapshot snapshot :
+        onLowDisks.subList(0, Math.ceilDiv(onLowDisks.size(), LOW_DISK_EXPIRY_DIVISOR))) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "snapshot [{0}] expires early, because the nodes {1} are below [limits.low_free_disk]",
+          snapshot.getName(),
+          lowDiskNodes);
+      removeSnapshot(transaction, snapshot);
+    }
+  }
+
+  private static boolean hasCopyOn(
+      Transaction transaction, DeletedSnapshot snapshot, Set<String> nodeNames) {
+    return snapshot.indices().stream()
+        .flatMap(index -> transaction.listShards(index.getIndex()).stream())
+        .anyMatch(shard -> !Collections.disjoint(Quorum.listHolders(shard), nodeNames));
   }
 
   private static void removeSnapshot(Transaction transaction, DeletedSnapshot snapshot) {
@@ -139,7 +193,8 @@ public final class DeletedIndices {
         DetachedIndex.newBuilder()
             .setSnapshot(DeletedSnapshot.formatName(deletedName, indices.getLast().getUuid()))
             .setRunningMillis(transaction.getRunningMillis())
-            .setIndexCount(indices.size());
+            .setIndexCount(indices.size())
+            .setIsLocal(state.nodes().values().stream().noneMatch(NodeInfo::getHasObjectStore));
     StreamInfo stream = state.streams().get(indices.getFirst().getStream());
     if (stream != null) {
       common.setStream(DeletedSnapshot.describeStream(stream));
@@ -156,18 +211,21 @@ public final class DeletedIndices {
           .setWasIncomplete(
               Completeness.mayLackWrites(state.cluster(), index) || index.getMergePending());
       for (ShardPlacement shard : transaction.listShards(index)) {
-        detached.addShardsBuilder().setCommit(shard.getCommit());
+        detached
+            .addShardsBuilder()
+            .setCommit(common.getIsLocal() ? StoredCommit.getDefaultInstance() : shard.getCommit());
         transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary()));
       }
       transaction.putDetachedIndex(detached.build());
     }
   }
 
-  /** Only a leader restores, and a restore copies objects. */
+  /** Only a leader restores. */
   private static boolean isUndeleteEnabled(ClusterState state) {
     return Capability.RESTORES.isActive(state.cluster())
         && Leadership.isLeader(state.cluster())
         && ClusterSettings.getUndeletePeriod(state.cluster()).isPositive()
-        && state.nodes().values().stream().anyMatch(NodeInfo::getHasObjectStore);
+        && state.nodes().values().stream()
+            .anyMatch(node -> node.getHasObjectStore() || node.getRestoresFromCopies());
   }
 }

@@ -22,6 +22,7 @@ import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.merge.IndexRenames;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.merge.RestoredConflicts;
+import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.state.Transaction;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
@@ -49,14 +50,19 @@ public final class RestoredIndices {
     IndexInfo previous = null;
     for (DetachedIndex target : restore.indices()) {
       IndexInfo index = describeIndex(transaction, target, previous, uuidsBySnapshotUuid);
-      Indices.add(transaction, index, previous);
+      if (target.getIsLocal()) {
+        transaction.putIndex(index);
+        ShardReconciler.startTerms(transaction, index);
+      } else {
+        Indices.add(transaction, index, previous);
+      }
       transaction.removeDetachedIndex(index.getUuid());
       for (ShardPlacement shard : transaction.listShards(index)) {
         StoredCommit commit = target.getShards(shard.getKey().getShard()).getCommit();
         if (!commit.getManifestKey().isEmpty()) {
           transaction.putShard(shard.toBuilder().setCommit(commit));
-          transaction.getCounts().setSize(shard, commit.getSizeBytes());
         }
+        transaction.getCounts().setSize(shard, commit.getSizeBytes());
       }
       uuidsBySnapshotUuid.put(target.getRestore().getSnapshotIndexUuid(), index.getUuid());
       previous = index;

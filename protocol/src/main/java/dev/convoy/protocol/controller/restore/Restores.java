@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 /**
  * Runs each {@link Restore}. It reserves new UUIDs as detached indices, whose objects no sweep
  * deletes. Nodes then copy the commits, and one transaction publishes the result. The catalog is
- * unchanged until then, so a failure has nothing to undo.
+ * unchanged until then, so a failure has nothing to undo. See also {@link LocalRestores}.
  */
 public final class Restores {
   /** A failed restore stays listed for this long. */
@@ -128,16 +128,22 @@ public final class Restores {
       transaction.putDetachedIndex(targets.getLast());
     }
     checkTarget(transaction, new Restore(targets));
+    if (targets.getFirst().getIsLocal()) {
+      LocalRestores.placeTargets(transaction, targets);
+    }
   }
 
   private static List<DetachedIndex> listDeletedSources(ClusterState state, StartRestore request) {
     DeletedSnapshot snapshot = DeletedSnapshot.resolveName(state, request.getSnapshot());
+    if (snapshot.lacksCopies(state)) {
+      throw DeletedSnapshot.createMissingError(request.getSnapshot());
+    }
     DeletedSnapshot.State snapshotState = snapshot.getState(state);
     if (snapshotState != DeletedSnapshot.State.SUCCESS && !request.getAllowsPartial()) {
       throw snapshotState == DeletedSnapshot.State.PARTIAL
           ? DeletedSnapshot.createPartialError(snapshot.getName())
           : ConvoyException.shardUnavailable(
-              "the last writes of snapshot [%s] are not in the object store yet; retry, or set [partial]"
+              "the last writes of snapshot [%s] are not stored yet; retry, or set [partial]"
                   .formatted(snapshot.getName()));
     }
     return snapshot.indices();
@@ -172,7 +178,11 @@ public final class Restores {
         .setGeneration(transaction.getPendingVersion());
     target
         .getShardsBuilderList()
-        .forEach(shard -> shard.setIsFinal(shard.getCommit().getManifestKey().isEmpty()));
+        .forEach(
+            shard ->
+                shard.setIsFinal(
+                    shard.getCommit().getManifestKey().isEmpty()
+                        && shard.getCommit().getEnd() == 0));
     IndexInfo.Builder renamed =
         target
             .getIndexBuilder()
@@ -236,6 +246,13 @@ public final class Restores {
                         != target.getShards(shard).getCommit().getEnd())) {
       throw createRestoreError(
           "snapshot [%s] was purged or has changed during the restore"
+              .formatted(target.getSnapshot()));
+    }
+    if (target.getIsLocal()
+        && !(DeletedSnapshot.hasCopies(state, source.getIndex().getUuid())
+            && DeletedSnapshot.hasCopies(state, target.getIndex().getUuid()))) {
+      throw createRestoreError(
+          "the copies of snapshot [%s] were removed during the restore"
               .formatted(target.getSnapshot()));
     }
   }

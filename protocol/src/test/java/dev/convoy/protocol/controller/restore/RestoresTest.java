@@ -21,6 +21,7 @@ import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.catalog.ConflictStreamName;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.RestoredConflicts;
+import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RestoresTest extends TwoClusterTestCase {
   private static final String HASH = "0".repeat(64);
   private static final long END = 10;
+  private static final StoredCommit LOG = StoredCommit.newBuilder().setEnd(END).build();
 
   private long lastRestoreId;
 
@@ -66,12 +68,12 @@ class RestoresTest extends TwoClusterTestCase {
     home.deleteIndex("orders");
     ShardPlacement retained = home.getState().shards().get(shardId);
 
-    execute(home, DeletedSnapshot.createFinalReport(before, 0));
-    execute(home, DeletedSnapshot.createFinalReport(retained, END));
+    execute(home, DeletedSnapshot.createFinalReport(before, StoredCommit.getDefaultInstance()));
+    execute(home, DeletedSnapshot.createFinalReport(retained, LOG));
     home.advance(Duration.ofHours(13));
     assertThat(getSnapshotState(home, "orders")).isEqualTo(DeletedSnapshot.State.IN_PROGRESS);
     assertThatThrownBy(() -> startRestore(home, "orders", "orders"))
-        .hasMessageContaining("not in the object store yet");
+        .hasMessageContaining("not stored yet");
 
     storeFinalCommits(home);
     assertThat(getSnapshotState(home, "orders")).isEqualTo(DeletedSnapshot.State.SUCCESS);
@@ -277,7 +279,7 @@ class RestoresTest extends TwoClusterTestCase {
   }
 
   @Test
-  void failoverEndsARestoreAndLeavesAnUnfinishedSnapshotPartial() {
+  void failoverEndsARestoreButOnlyTheLossOfItsCopiesLeavesASnapshotPartial() {
     east.follow(home, "*");
     deleteNewIndex(home, "orders");
     startRestore(home, "orders", "orders");
@@ -288,6 +290,8 @@ class RestoresTest extends TwoClusterTestCase {
     finishRestores(home);
 
     assertThat(getFailure(home)).contains("follower cluster");
+    assertThat(getSnapshotState(home, "late")).isEqualTo(DeletedSnapshot.State.IN_PROGRESS);
+    home.update(RetainedDeletions::releaseAll);
     assertThat(getSnapshotState(home, "late")).isEqualTo(DeletedSnapshot.State.PARTIAL);
     home.promote(3);
     assertThatThrownBy(() -> startRestore(home, "late", "late"))
@@ -461,7 +465,7 @@ class RestoresTest extends TwoClusterTestCase {
             shard,
             ShardReport.newBuilder()
                 .setCommit(StoredCommit.newBuilder().setManifestKey(key.toString()).setEnd(END)));
-        execute(cluster, DeletedSnapshot.createFinalReport(shard, END));
+        execute(cluster, DeletedSnapshot.createFinalReport(shard, LOG));
       }
     }
     cluster.advance(Duration.ofSeconds(1));
