@@ -31,6 +31,11 @@ try {
   await page.request.post(`${url}/events-first/_ccr/pause_follow`);
   await findRow("events-first").getByText("paused").waitFor();
   await findRow("events-second").getByText("green").waitFor();
+  await findRow("events-outdated").getByText(/^stale, /).waitFor();
+  assert.equal(await findRow("events-outdated").getByText("green").count(), 0);
+  await submitQuery("message:missed");
+  await waitForText("#search-summary", "A copy is stale");
+  assert.equal(await page.locator("#search-summary").getAttribute("class"), "degraded");
 
   await page.getByLabel("Filter streams").fill("second");
   assert.equal(await page.locator("#streams").getByText("events-first").count(), 0);

@@ -154,9 +154,14 @@ final class Subscription {
       case RESUBSCRIBE -> restart();
       case SOURCE_BEHIND -> copy.intake.onSourceBehind();
       // The subscription stays open, which renews the retention lease during the download.
-      case HISTORY_GONE ->
-          copy.intake.startRebuild(
-              new RebuildRequest(target.term(), false, target.address(), remoteCluster, commit));
+      case HISTORY_GONE -> {
+        if (isFollower()) {
+          // No other message tells a stale follower how far it lags.
+          copy.raiseKnownCommittedEnd(commit.getEnd());
+        }
+        copy.intake.startRebuild(
+            new RebuildRequest(target.term(), false, target.address(), remoteCluster, commit));
+      }
       case DIVERGED -> {
         copy.status.clearUpstreamMatch();
         copy.intake.closeSubscription();

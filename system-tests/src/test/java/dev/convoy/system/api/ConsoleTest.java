@@ -20,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class ConsoleTest {
+  private static final String STALE_STREAM = "events-outdated";
+  private static final int MISSED_EVENT_COUNT = 5;
+
   @RegisterExtension final TestCluster cluster = new TestCluster(2, 1);
 
   @BeforeEach
@@ -66,6 +69,7 @@ class ConsoleTest {
         Files.exists(Path.of("node-clients/node_modules/playwright-core")),
         "run npm install in node-clients");
     Path output = directory.resolve("output.log");
+    createStaleStream();
 
     Process process =
         new ProcessBuilder(
@@ -80,6 +84,49 @@ class ConsoleTest {
     process.destroy();
 
     assertThat(process.waitFor()).as("%s", Files.readString(output)).isZero();
+  }
+
+  @Test
+  void staleFollowerReportsItsLagToTheStoredCommit() {
+    createStaleStream();
+
+    JsonNode shard =
+        cluster.getClient("east").get("/" + STALE_STREAM + "/_ccr/stats").at("/indices/0/shards/0");
+    assertThat(shard.required("leader_global_checkpoint").asInt()).isEqualTo(MISSED_EVENT_COUNT);
+    assertThat(shard.required("lag_operations").asInt()).isEqualTo(MISSED_EVENT_COUNT);
+    assertThat(cluster.getClient("home").get("/_ccr/stats").required("lag_operations").asInt())
+        .isEqualTo(MISSED_EVENT_COUNT);
+  }
+
+  /** East's lease expires, and it cannot reach the store from which it would rebuild. */
+  private void createStaleStream() {
+    RestClient home = cluster.getClient("home");
+    RestClient east = cluster.getClient("east");
+    String path = "/" + STALE_STREAM;
+    Map<String, String> event = Map.of("@timestamp", "2027-01-04T00:00:00Z", "message", "missed");
+    home.post(path + "/_doc", event);
+    home.put(path + "/_settings", Map.of("index.retention_lease.period", "1s"));
+    cluster.waitUntilConverged(STALE_STREAM);
+    east.post(path + "/_ccr/pause_follow", null);
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(home.get(path + "/_checkpoints").findValuesAsString("retention_leases"))
+                .containsOnly("0"));
+    for (int count = 0; count < MISSED_EVENT_COUNT; count++) {
+      home.post(path + "/_doc", event);
+    }
+    TestCluster.waitUntilAsserted(
+        () -> {
+          home.post(path + "/_flush", null);
+          assertThat(home.get(path + "/_checkpoints").findValue("stored_checkpoint").asInt())
+              .isEqualTo(MISSED_EVENT_COUNT);
+        });
+    cluster.getControl().partition("east", "home-store");
+    east.post(path + "/_ccr/resume_follow", null);
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(east.get(path + "/_ccr/stats").findValuesAsString("state"))
+                .containsExactly("stale"));
   }
 
   private void writeEvent(String stream) {

@@ -12,6 +12,7 @@ import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -173,6 +174,23 @@ class SingleNodeApiTest {
     assertThat(client.get("/depots/_stats").at("/_all/primaries/segments/count").asInt()).isOne();
     assertThat(client.send("GET", "/_cat/indices/depots?v&h=index,health,docs.count", null).body())
         .isEqualTo("index  health docs.count\ndepots yellow 2\n");
+    assertThat(client.get("/_cat/indices/depots?format=json").get(0).has("creation.date"))
+        .isFalse();
+    JsonNode dates = client.get("/_cat/indices/depots?format=json&h=creation.date*").get(0);
+    assertThat(dates.required("creation.date").asLong())
+        .isEqualTo(index.requiredAt("/settings/index/creation_date").asLong())
+        .isEqualTo(Instant.parse(dates.required("creation.date.string").asString()).toEpochMilli());
+    JsonNode allocation = client.get("/_cat/allocation?format=json&bytes=b");
+    assertThat(allocation.findValuesAsString("node")).containsExactly("home-0", "UNASSIGNED");
+    JsonNode usage = allocation.get(0);
+    assertThat(usage.required("shards").asInt()).isPositive();
+    assertThat(usage.required("disk.indices").asLong())
+        .isPositive()
+        .isLessThan(usage.required("disk.used").asLong());
+    assertThat(usage.required("disk.used").asLong() + usage.required("disk.avail").asLong())
+        .isEqualTo(usage.required("disk.total").asLong());
+    assertThat(client.get("/_cat/allocation/home-*?format=json")).hasSize(1);
+    assertThat(client.get("/_cat/allocation/other?format=json")).isEmpty();
     assertThat(
             client
                 .send("GET", "/_cluster/health/depots?wait_for_status=green&timeout=50ms", null)

@@ -2,6 +2,7 @@ package dev.convoy.server.api.admin;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.CopyRequest.Operation;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
@@ -18,15 +19,19 @@ import dev.convoy.server.admin.NodeStatisticsService;
 import dev.convoy.server.admin.NodeStatisticsService.NodeReport;
 import dev.convoy.server.api.admin.CatTable.ByteSize;
 import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -36,6 +41,9 @@ import java.util.stream.Collectors;
 final class CatEndpoints {
   /** Fills a column that does not apply, so that scripts can count columns. */
   private static final String NO_VALUE = "-";
+
+  private static final DateTimeFormatter DATE_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   private final MetadataService metadata;
   private final CopyClient copies;
@@ -54,6 +62,12 @@ final class CatEndpoints {
   }
 
   void registerRoutes(Router router) {
+    router.add(
+        "GET",
+        "/_cat/allocation|/_cat/allocation/{node}",
+        Privilege.READ,
+        CatTable.PARAMETERS,
+        this::getAllocation);
     addTable(
         router,
         "/_cat/indices|/_cat/indices/{target}",
@@ -105,16 +119,18 @@ final class CatEndpoints {
       ClusterState state, List<IndexInfo> indices, List<CopyReport> reports) {
     var table =
         new CatTable(
-            "health",
-            "status",
-            "index",
-            "uuid",
-            "pri",
-            "rep",
-            "docs.count",
-            "docs.deleted",
-            "store.size",
-            "pri.store.size");
+            List.of(
+                "health",
+                "status",
+                "index",
+                "uuid",
+                "pri",
+                "rep",
+                "docs.count",
+                "docs.deleted",
+                "store.size",
+                "pri.store.size"),
+            List.of("creation.date", "creation.date.string"));
     Map<String, Health> healthByIndex = Health.assessIndices(state, indices, reports);
     Map<String, List<CopyReport>> reportsByIndex = CopyReport.groupByIndex(reports);
     for (IndexInfo index : indices) {
@@ -139,7 +155,80 @@ final class CatEndpoints {
               ? CopyReport.sumStatistic(indexReports, true, CopyStatus::getDeletedCount)
               : null,
           new ByteSize(CopyReport.sumStatistic(indexReports, false, CopyStatus::getSizeBytes)),
-          new ByteSize(CopyReport.sumStatistic(indexReports, true, CopyStatus::getSizeBytes)));
+          new ByteSize(CopyReport.sumStatistic(indexReports, true, CopyStatus::getSizeBytes)),
+          index.getCreatedMillis(),
+          DATE_FORMAT.format(Instant.ofEpochMilli(index.getCreatedMillis())));
+    }
+    return table;
+  }
+
+  private CompletableFuture<RestResponse> getAllocation(RestRequest request) {
+    ClusterState state = metadata.getState();
+    List<IndexInfo> indices = List.copyOf(state.indicesByName().values());
+    List<String> patterns = request.getList("node");
+    return nodes
+        .collectReports(
+            name ->
+                patterns.isEmpty()
+                    || patterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, name)))
+        .thenCombine(
+            copies.run(Operation.READ_STATISTICS, indices, 0),
+            (nodeReports, copyReports) -> {
+              int unassignedCount =
+                  Health.assessIndices(state, indices, copyReports).values().stream()
+                      .mapToInt(Health::unassigned)
+                      .sum();
+              return listAllocation(
+                      nodeReports, copyReports, patterns.isEmpty() ? unassignedCount : 0)
+                  .formatResponse(request);
+            });
+  }
+
+  private static CatTable listAllocation(
+      List<NodeReport> nodeReports, List<CopyReport> copyReports, int unassignedCount) {
+    var table =
+        new CatTable(
+            "shards",
+            "disk.indices",
+            "disk.used",
+            "disk.avail",
+            "disk.total",
+            "disk.percent",
+            "host",
+            "ip",
+            "node",
+            "zone");
+    Map<String, LongSummaryStatistics> sizesByNode =
+        copyReports.stream()
+            .filter(copy -> !copy.hasFailed())
+            .collect(
+                Collectors.groupingBy(
+                    CopyReport::node,
+                    Collectors.summarizingLong(copy -> copy.status().getSizeBytes())));
+    for (NodeReport report : nodeReports) {
+      NodeInfo node = report.node();
+      if (!node.getHoldsData()) {
+        continue;
+      }
+      LongSummaryStatistics sizes =
+          sizesByNode.getOrDefault(node.getName(), new LongSummaryStatistics());
+      long totalBytes = report.statistics().getDiskTotalBytes();
+      long usedBytes = totalBytes - report.statistics().getDiskFreeBytes();
+      boolean answered = report.hasAnswered();
+      table.addRow(
+          sizes.getCount(),
+          answered ? new ByteSize(sizes.getSum()) : null,
+          answered ? new ByteSize(usedBytes) : null,
+          answered ? new ByteSize(totalBytes - usedBytes) : null,
+          answered ? new ByteSize(totalBytes) : null,
+          answered ? 100 * usedBytes / Math.max(1, totalBytes) : null,
+          getHost(node),
+          getHost(node),
+          node.getName(),
+          node.getZone());
+    }
+    if (unassignedCount > 0) {
+      table.addRow(unassignedCount, null, null, null, null, null, null, null, "UNASSIGNED", null);
     }
     return table;
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,11 +28,18 @@ final class CatTable {
 
   private static final List<String> SIZE_UNITS = List.of("b", "kb", "mb", "gb", "tb", "pb", "eb");
 
+  private final List<String> defaultColumns;
   private final List<String> columns;
   private final List<List<@Nullable Object>> rows = new ArrayList<>();
 
   CatTable(String... columns) {
-    this.columns = List.of(columns);
+    this(List.of(columns), List.of());
+  }
+
+  /** {@code optionalColumns} follow the others, and are shown only if {@code h} names them. */
+  CatTable(List<String> defaultColumns, List<String> optionalColumns) {
+    this.defaultColumns = defaultColumns;
+    columns = Stream.concat(defaultColumns.stream(), optionalColumns.stream()).toList();
   }
 
   /** A cell is a number, a {@link ByteSize}, null if unknown, or anything else as text. */
@@ -45,7 +53,7 @@ final class CatTable {
     }
     // The sort is stable, so sorting by the last key first orders by all keys.
     request.getList("s").reversed().forEach(this::sortRows);
-    List<String> patterns = request.getList("h").isEmpty() ? List.of("*") : request.getList("h");
+    List<String> patterns = request.getList("h").isEmpty() ? defaultColumns : request.getList("h");
     int[] selected = patterns.stream().flatMapToInt(this::findColumns).distinct().toArray();
     String unit = request.findParameter("bytes");
     long unitBytes = unit == null ? 0 : Quantities.parseByteSize("bytes", "1" + unit);
