@@ -40,6 +40,8 @@ class UndeleteWithoutStoreTest {
     expected.putAll(createDocuments(home, "events", 300));
     home.post("/events/_rollover", null);
     home.post("/events/_flush", null);
+    // Reads are incomplete for a while after the boot, which would make a snapshot partial.
+    waitUntilAsserted(() -> assertThat(readHits(home, "events")).hasSize(300));
   }
 
   @Test
