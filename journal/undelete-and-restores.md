@@ -47,8 +47,33 @@ lost too, the deletion stands.
 | Move the copies aside on each node | Needs a second implementation of elections, to find the log with every acknowledged write |
 | **Delete, keep the placement, begin a term** | Chosen. `RetainedDeletions` already kept placements. The new primary takes no write, so its inherited log is final |
 
-`RetainedDeletions.releaseAll` runs before each merge of catalogs and each epoch, and also drops copies that still await their upload. The snapshot
-then says `PARTIAL`. The deletion's response waits for the upload, so a plain `acknowledged` means that this can no longer happen.
+A full disk, a limit of the catalog or a join drops copies that still await their upload, and the snapshot then says `PARTIAL`. A failover did so too, until local
+snapshots needed their copies on a follower. The deletion's response waits for the upload, so a plain `acknowledged` means that this can no longer happen.
+
+### Without a store, a restore fills an index that looks deleted
+
+The copies stay for the period, as retained deletions. Such a cluster never compacts, so every copy has the whole history and no sealed file.
+
+| Option | Result |
+|---|---|
+| Each voter links the files into a staging directory, and the publication places the shards there | Replication does not protect staged files, and a node that is replaced meanwhile needs a second path |
+| Publish at once, with a commit that names the deleted shard | A purge, a full disk or a failover could remove the source of a published index |
+| Rename the retained copies back | Revives the UUID, and allows only one restore |
+| **Place the new UUID as a retained deletion, whose commit has no objects** | Chosen. The ordinary rebuild fills it: it links the node's own files of the source and fetches the rest with the requests of a repair. A failure releases it like any deleted index |
+
+A primary that has settled with the source's end and digest proves that a majority has the log. The controller then clears the commit, because later copies and followers
+would otherwise try to download it. Two things followed, of which the simulator found the second in its first 100 seeds:
+
+- A founding voter that first sees the placement after that would have answered reads while empty. It now goes by the index's source UUID.
+- A former leader's retained copies never became idle, because a follower's primary waits for a vouch. That had not mattered for copies that stayed for seconds. They now have an idle group without freshness.
+
+The disk is the cost: with retention of seven days, a seventh more. Writes come first, so snapshots expire early on a node below `limits.low_free_disk`. Ending all of them at once would
+lose the newest deletion, which is the one that a user may regret; ending one a second would take hours with 400 hourly streams. A tenth per second ends 10,000 in about 75 s (calculated).
+
+### A successor cannot restore
+
+Lifting this limit is not cheap. A follower's copy lags, so its snapshot is always partial, and a purge would have to be mirrored. Reading the former leader's store needs that
+cluster's catalog, and its promise not to collect the objects meanwhile. The former leader keeps its snapshots as a follower, with or without a store, and restores after a switchover.
 
 ### One rule for the store
 
@@ -58,13 +83,13 @@ a directory. Its keys depend only on the restore, so two nodes may copy one shar
 
 ## Tests
 
-`bin/simulate --undelete` deletes, restores and purges under node, store and region faults: 700 of 700 seeds passed. `UndeleteMutationTest` plants three bugs. Random seeds rarely reach the second copy of a generation, so `RestoresTest` has that case.
-`UndeleteAcrossRegionsTest` has the issue's first goal, and `UndeleteTest` restarts, outages, damage and erasure.
+`bin/simulate --undelete` deletes, restores and purges under node, store and region faults: 700 of 700 seeds passed. `UndeleteMutationTest` plants four bugs. Random seeds rarely reach the second copy of a generation, so `RestoresTest` has that case.
+`UndeleteAcrossRegionsTest` has the issue's first goal, `UndeleteTest` restarts, outages, damage and erasure, and `UndeleteWithoutStoreTest` the local copies.
+Every third seed uses those. Its regions keep their stores for the other indices, so only the system test has a cluster without any.
 
 ## What remains
 
-- Undelete without an object store. The copies could stay for the period, but a restore would have to link their files on each voter.
-- Copies that await their upload could outlive `releaseAll`, once no merge step can see a deleted index.
+- A local restore whose source has lost every copy's files runs until it is cancelled.
 - A follower's local indices have no undelete, because only a leader can begin an incarnation.
 - A restored generation cannot return into its existing stream. Adoption orders generations by origin, and a restored one has a new origin.
 - The catalog's memory budget does not count detached indices. Their number is bounded, and they share mappings.
