@@ -62,10 +62,12 @@ The copies stay for the period, as retained deletions. Such a cluster never comp
 | **Place the new UUID as a retained deletion, whose commit has no objects** | Chosen. The ordinary rebuild fills it: it links the node's own files of the source and fetches the rest with the requests of a repair. A failure releases it like any deleted index |
 
 A primary that has settled with the source's end and digest proves that a majority has the log. The controller then clears the commit, because later copies and followers
-would otherwise try to download it. Two things followed, of which the simulator found the second in its first 100 seeds:
+would otherwise try to download it. Three things followed. The simulator found the second in its first 100 seeds, and the system test the third:
 
 - A founding voter that first sees the placement after that would have answered reads while empty. It now goes by the index's source UUID.
 - A former leader's retained copies never became idle, because a follower's primary waits for a vouch. That had not mattered for copies that stayed for seconds. They now have an idle group without freshness.
+- If the first primary's node was down, its successor rebuilt, abstained as every rebuilt copy does, and waited for that node's vote. An unfilled shard has acknowledged nothing, so its candidate now needs no votes.
+  A restore from the store publishes first, and still waits if its first primary dies before it has downloaded.
 
 The disk is the cost: with retention of seven days, a seventh more. Writes come first, so snapshots expire early on a node below `limits.low_free_disk`. Ending all of them at once would
 lose the newest deletion, which is the one that a user may regret; ending one a second would take hours with 400 hourly streams. A tenth per second ends 10,000 in about 75 s (calculated).

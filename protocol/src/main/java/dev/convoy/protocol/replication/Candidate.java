@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -241,8 +242,16 @@ final class Candidate implements CopyRole {
     }
   }
 
+  /**
+   * While a local restore fills a shard, every log is a prefix of the commit that the winner needs.
+   */
   private boolean isNewShard() {
-    return Election.isNewShard(copy.getPlacement(), copy.getIndex());
+    StoredCommit commit = copy.getPlacement().getCommit();
+    boolean isBeingFilled =
+        ClusterState.isDeleted(copy.getIndex())
+            && commit.getEnd() > 0
+            && commit.getManifestKey().isEmpty();
+    return isBeingFilled || Election.isNewShard(copy.getPlacement(), copy.getIndex());
   }
 
   /** The first release records none. */
