@@ -35,7 +35,6 @@ import dev.convoy.protocol.controller.placement.DiskShares;
 import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
-import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -225,10 +224,7 @@ public final class CatalogMirror {
     return ClusterState.isDeleted(index)
         && index.hasFollow()
         && !updatedIndices.containsKey(index.getUuid())
-        && (DeletedSnapshot.needsCopies(transaction.getState(), index.getUuid())
-            || (!index.getRetainedDeletion().getIsForUploadOnly()
-                && !RetainedDeletions.areDeletionsFinal(
-                    leader, transaction.getCluster().getName())));
+        && RetainedDeletions.isNeededByFollower(transaction.getState(), index, leader);
   }
 
   private boolean isSettingOfSkippedIndex(String changeKey) {

@@ -83,16 +83,14 @@ public final class RetainedDeletions {
         transaction.removeIndex(index);
       }
     }
-    if (!hasVoidableDeletion) {
-      markDeletionsFinal(transaction);
-    }
+    markFinalIfDue(transaction, hasVoidableDeletion);
   }
 
   /**
    * Returns whether {@code leader} tells {@code follower} that no member can void the deletion of
    * an index that it does not list.
    */
-  public static boolean areDeletionsFinal(ClusterInfo leader, String follower) {
+  private static boolean areDeletionsFinal(ClusterInfo leader, String follower) {
     return !Capability.RETAINED_TAILS.isActive(leader)
         || leader.getCatalog().getHasLimitedScope()
         || listPossibleSuccessors(leader).isEmpty()
@@ -100,6 +98,14 @@ public final class RetainedDeletions {
             && leader.getFailover().getUnadoptedClustersList().stream()
                 .allMatch(
                     member -> member.equals(follower) || MemberReports.isExcluded(leader, member)));
+  }
+
+  /** Returns whether a follower keeps {@code retained}, which {@code leader} does not list. */
+  public static boolean isNeededByFollower(
+      ClusterState state, IndexInfo retained, ClusterInfo leader) {
+    return DeletedSnapshot.needsCopies(state, retained.getUuid())
+        || (!retained.getRetainedDeletion().getIsForUploadOnly()
+            && !areDeletionsFinal(leader, state.cluster().getName()));
   }
 
   /**
@@ -257,9 +263,10 @@ public final class RetainedDeletions {
 
   /**
    * The leader has no entry of a deleted index that it never had, or has removed as a follower. A
-   * member that has mirrored any change of the current branch knows of those deletions.
+   * member that has mirrored any change of the current branch knows of those deletions, so the
+   * branch needs one.
    */
-  private static void markDeletionsFinal(Transaction transaction) {
+  private static void markFinalIfDue(Transaction transaction, boolean hasVoidableDeletion) {
     ClusterInfo cluster = transaction.getCluster();
     if (!Leadership.isLeader(cluster)
         || !Capability.RETAINED_TAILS.isActive(cluster)
@@ -270,7 +277,8 @@ public final class RetainedDeletions {
     if (CatalogMarks.findLastChange(cluster).isEmpty() && !transaction.isCatalogBlocked()) {
       CatalogMarks.createOrigin(transaction);
     }
-    if (isMirrored(transaction, getFirstChange(cluster), /* acceptsMajority= */ true)) {
+    if (!hasVoidableDeletion
+        && isMirrored(transaction, getFirstChange(cluster), /* acceptsMajority= */ true)) {
       transaction.updateCluster(
           updated -> updated.getCatalogBuilder().setFinalDeletionsEpoch(cluster.getEpoch()));
     }

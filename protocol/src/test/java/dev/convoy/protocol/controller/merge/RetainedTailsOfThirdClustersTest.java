@@ -63,6 +63,23 @@ class RetainedTailsOfThirdClustersTest extends TwoClusterTestCase {
   }
 
   @Test
+  void leaderThatLacksTheMarkOfADeletionAndMakesNoChangeStillReleasesIt() {
+    deleteOnEastAndMirrorOnHome();
+    home.putSetting("cluster.remote.west.seeds", "west-0:9300");
+    home.promote(3);
+    home.update(
+        transaction -> {
+          IndexInfo.Builder retained = transaction.getIndex(uuid).toBuilder();
+          retained.getRetainedDeletionBuilder().getOriginBuilder().setVersion(1_000);
+          transaction.putIndex(retained.build());
+        });
+
+    exchangeCatalogs(home, east, west);
+
+    clusters.forEach(cluster -> assertThat(cluster.getState().indices()).isEmpty());
+  }
+
+  @Test
   void followerRemovesItsCopiesAfterTheLeasePeriod() {
     long periodMillis = ShardExpiry.getLeasePeriodMillis(home.getIndex("orders"));
     deleteOnEastAndMirrorOnHome();
