@@ -67,7 +67,7 @@ final class ThreadPriorities {
 
   private static final Pattern BACKGROUND_NAMES =
       Pattern.compile(
-          "shard-(flush|merge|compact)|store-upload|term-directory|segment-scrub|time-ranges"
+          "shard-(flush|merge|compact)|store-(upload|copy)|term-directory|segment-scrub|time-ranges"
               + "|write-warm-up|C2 Compiler");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);

@@ -138,8 +138,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             localRepository,
             createPool(executors, "store-download", MAX_CONCURRENT_DOWNLOADS),
             downloadSpace);
-    // Snapshots and restores share the memory of imports.
-    copier = new CommitCopier(importPool);
+    // Snapshots and restores share the memory of imports, but run at background priority.
+    copier = new CommitCopier(importPool.withExecutor(executors.createCachedPool("store-copy")));
     collector = new GarbageCollector(control, localRepository);
     positionMarker = new PositionMarker(nodeName, control, localRepository.getStore());
     recoveries = new RecoveryQueue(control, new DenialBackoff(System::nanoTime));

@@ -26,6 +26,11 @@ final class TransferPool {
     this.executor = executor;
   }
 
+  /** Returns a pool that shares this one's limit. */
+  TransferPool withExecutor(ExecutorService otherExecutor) {
+    return new TransferPool(otherExecutor, permits);
+  }
+
   /** Stops at the first failure or an interrupt. No task is still running when this returns. */
   void runForEach(List<Chunk> chunks, ChunkTask task) throws IOException, InterruptedException {
     List<Future<?>> results = new ArrayList<>();
