@@ -16,10 +16,10 @@ class UndeleteMutationTest extends MutationTestCase {
             "placement.getCommit().getEnd() >= reported.getLog().getEnd()",
             "true"),
         new Mutation(
-            "a local restore is published before its copies are filled",
-            "controller.restore.Restores",
-            "&& shard.getCommit().getEnd() == 0",
-            ""),
+            "a local snapshot records the stored commit in place of the log",
+            "controller.restore.DeletedIndices",
+            "updated.getIsLocal() ? reported.getLog() : placement.getCommit()",
+            "placement.getCommit()"),
         new Mutation(
             "the empty copy of a restored shard answers reads",
             "replication.ReplicationNode",
