@@ -4,7 +4,7 @@
     CONVOY=bin/convoy benchmarks/faults/measure_snapshots.py unchanged [--streams 400] [--generations 175]
     CONVOY=bin/convoy benchmarks/faults/measure_snapshots.py transfer [--megabytes 2000] [--runs 3]
 
-`unchanged` writes one event to each generation, takes a snapshot, and times further ones.
+`unchanged` writes and stores one event per generation, takes a snapshot, and times further ones.
 `transfer` caps the link to the store, which also holds the repository, at 1 Gbit/s in each direction. Under an open-loop load of bulks and searches it
 alternates a quiet period, a full snapshot and a restore. The nodes get the first half of the affinity mask; the store, the emulator and this program get the rest.
 
@@ -46,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--streams", type=int, default=400)
+    parser.add_argument("--written-streams", type=int, help="the other streams stay empty, which shortens the load; default: all")
     parser.add_argument("--generations", type=int, default=175)
     parser.add_argument("--megabytes", type=int, default=2000, help="the size of the index that is transferred")
     parser.add_argument("--request-rate", type=int, default=100, help="bulks per second, and searches per second")
@@ -102,18 +103,22 @@ async def take_snapshot(port: int, name: str, indices: str) -> Json:
 
 async def measure_unchanged(cluster: Cluster, arguments: argparse.Namespace) -> None:
     port, streams = cluster.get_port("home"), [f"week-{number}" for number in range(arguments.streams)]
+    written_streams = streams[:arguments.written_streams]
     await call_api(port, "PUT", "/_index_template/week", {"index_patterns": ["week-*"], "data_stream": {}})
+    await asyncio.gather(*(call_slow_api(port, "PUT", f"/_data_stream/{stream}") for stream in streams))
     for generation in range(arguments.generations):
         if generation:
             await asyncio.gather(*(call_slow_api(port, "POST", f"/{stream}/_rollover") for stream in streams))
-        await call_slow_api(port, "POST", "/_bulk?timeout=10m", format_bulk((stream, {"@timestamp": generation}) for stream in streams))
+        await call_slow_api(port, "POST", "/_bulk?timeout=10m", format_bulk((stream, {"@timestamp": generation}) for stream in written_streams))
+        write_indices = (await call_api(port, "GET", f"/_data_stream/{','.join(written_streams)}"))["data_streams"]
+        await asyncio.gather(*(call_slow_api(port, "POST", f"/{stream['indices'][-1]['index_name']}/_flush") for stream in write_indices))
         log_message("generation", generation)
     for run in range(arguments.runs + 1):
         start, (sent_before, _) = get_time(), await read_store_bytes(cluster)
         snapshot = await take_snapshot(port, f"week-{run}", "week-*")
         print_result(phase="unchanged" if run else "first", seconds=get_time() - start, shards=snapshot["shards"]["successful"],
                      copied_bytes=snapshot["copied_size_in_bytes"], bytes_to_store=(await read_store_bytes(cluster))[0] - sent_before)
-    restore = {"indices": streams[-1], "rename_pattern": ".+", "rename_replacement": "restored"}
+    restore = {"indices": streams[0], "rename_pattern": ".+", "rename_replacement": "restored"}
     await call_slow_api(port, "POST", f"/_snapshot/backups/week-{arguments.runs}/_restore?wait_for_completion=true", restore)
     await check_count(port, "restored", arguments.generations)
 

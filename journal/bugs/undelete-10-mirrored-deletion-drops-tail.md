@@ -11,8 +11,7 @@ Status: fixed
   and every possible successor knows its deletions and a change of its branch. This also fixes [checker-3](checker-3-released-copies-of-voided-deletion.md) and the limit of [probe-2](probe-2-switchover-releases-retained-copies.md).
 - **Cost.** Up to two small Raft entries per deletion and epoch on a leader with followers. While a member is unreachable, the erasure of such copies waits as it does for the author's: for at most the lease period, or until `accept_loss`.
   A follower whose copy is a prefix of the leader's still removes it at once.
-- **A mistake in the first version.** A leader that lacked the mark of a deletion awaited the first change of its own branch, but made that empty change only once no deletion was voidable. The copies then stayed
-  for the lease period: 4 of about 1,100 seeds of `--local` failed `LIVENESS`, such as 156220931.
+- **The first version** caused [liveness-3](liveness-3-retained-deletions-stay.md).
 - **Rejected.** Merging the tails before a deletion: a dark region would block it. Keeping every copy for the lease period: each purge would take 12 hours.
 - **Test.** `RetainedTailsOfThirdClustersTest`
 - **Script.** `system-tests/cases/catalog/undelete_10_mirrored_deletion_drops_tail.py`
