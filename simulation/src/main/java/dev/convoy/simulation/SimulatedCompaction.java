@@ -10,7 +10,7 @@ final class SimulatedCompaction {
   private final SimulatedCopy copy;
   private final StoreClient store;
   private final NodeProcess node;
-  private final CompactionPlanner planner = new CompactionPlanner();
+  private final CompactionPlanner planner = new CompactionPlanner(1);
   private final SimulatedMergeHost mergeHost;
   private boolean isRunning;
 
@@ -41,6 +41,8 @@ final class SimulatedCompaction {
       case CompactionStep.Sleep _, CompactionStep.Wait _ -> {}
       case CompactionStep.RecordGarbage _ ->
           submitCommand(StoreCommand.newBuilder().setRecordGarbage(true));
+      case CompactionStep.OfferSealing _ ->
+          submitCommand(StoreCommand.newBuilder().setOfferSealing(copy.getPlacement().getTerm()));
       case CompactionStep.LogReset _ -> logReset();
       case CompactionStep.Upload _ -> uploadCommit();
       case CompactionStep.Compact(long end) -> {

@@ -18,8 +18,11 @@ public enum Capability {
   /** A follower outside a group grants read leases of 8 s, and waits as long after a boot. */
   LONG_READ_LEASES(FeatureLevel.CAPABILITIES),
 
-  /** Segments have value orders and impacts, and sealed ones are in version 2. */
+  /** Segments are in version 5 with value orders and impacts, and sealed ones in version 2. */
   SEARCH_INDEXES(FeatureLevel.CAPABILITIES),
+
+  /** The store command {@code offer_sealing}. */
+  SEALING_HANDOVERS(FeatureLevel.CAPABILITIES),
   /** The impairments THROTTLED, CPU_STEAL and SLOW_COMMITS. */
   SLOW_NODES(FeatureLevel.CAPABILITIES),
 

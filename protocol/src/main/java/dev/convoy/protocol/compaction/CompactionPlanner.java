@@ -1,6 +1,7 @@
 package dev.convoy.protocol.compaction;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CompactionStatus;
@@ -8,6 +9,7 @@ import dev.convoy.model.LogLineage;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -18,6 +20,7 @@ import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.state.DeadlineQueue;
 import dev.convoy.protocol.replication.HistoryDemand;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the next {@link CompactionStep} of one copy. Not thread-safe.
@@ -39,10 +42,28 @@ public final class CompactionPlanner {
   /** A sealed generation is sealed again once it has grown by one part in this many. */
   private static final int RESEAL_GROWTH_DIVISOR = 10;
 
+  /** Sealing fewer operations takes under a second, which is not worth an election. */
+  public static final long MIN_OFFERED_COUNT = 100_000;
+
+  /** A handover that has not happened after this many steps delays the sealing no further. */
+  static final int MAX_HANDOVER_WAIT_COUNT = 20;
+
   public static final CompactionStep IDLE = new CompactionStep.Sleep(DeadlineQueue.NEVER);
 
   /** Kept until it is reached, or a follower that is slower than its leader would never compact. */
   private long targetEnd;
+
+  private final long minOfferedCount;
+
+  /** The history start at which the sealing was last offered, or forced and so must not be. */
+  private long offeredStart = -1;
+
+  private int remainingHandoverWaitCount;
+
+  /** The sealing of at least {@code minOfferedCount} operations is offered to a backup. */
+  public CompactionPlanner(long minOfferedCount) {
+    this.minOfferedCount = minOfferedCount;
+  }
 
   /** A started copy. {@code lineage} is not older than {@code status}. */
   public record Copy(
@@ -140,6 +161,10 @@ public final class CompactionPlanner {
     if (copy.status.garbageCount() > 0 && !placement.hasGarbageSinceMillis()) {
       return new CompactionStep.RecordGarbage();
     }
+    if (forcedEnd > 0) {
+      offeredStart = historyStart;
+      remainingHandoverWaitCount = 0;
+    }
     var reset = new CompactionStep.LogReset();
     boolean mayReset = mayLogReset(state, index, copy.lineage);
     if (mayReset && forcedEnd > copy.status.lastResetEnd()) {
@@ -155,7 +180,10 @@ public final class CompactionPlanner {
       targetEnd = copy.status.lastResetEnd();
     }
     if (targetEnd > historyStart) {
-      return selectCompaction(placement, copy);
+      CompactionStep step = selectCompaction(placement, copy);
+      return step instanceof CompactionStep.Compact && copy.demand.get().isReady()
+          ? requireNonNullElse(selectHandover(state, index, placement, historyStart), step)
+          : step;
     }
     long dueMillis =
         mayReset
@@ -165,6 +193,32 @@ public final class CompactionPlanner {
     return dueMillis <= RunningTime.getMillis(state.cluster())
         ? reset
         : new CompactionStep.Sleep(dueMillis);
+  }
+
+  /**
+   * The store has the history by now, so a new primary uploads only the sealed files. The copies of
+   * a follower are equally busy.
+   */
+  private @Nullable CompactionStep selectHandover(
+      ClusterState state, IndexInfo index, ShardPlacement placement, long historyStart) {
+    if (offeredStart != historyStart
+        && targetEnd - historyStart >= minOfferedCount
+        && placement.getVotersCount() > 1
+        && RunningTime.isRolledOver(index)
+        && !index.hasFollow()
+        && Capability.SEALING_HANDOVERS.isActive(state.cluster())) {
+      offeredStart = historyStart;
+      remainingHandoverWaitCount = MAX_HANDOVER_WAIT_COUNT;
+      return new CompactionStep.OfferSealing();
+    }
+    if (placement.getPreferredPrimary().isEmpty()) {
+      remainingHandoverWaitCount = 0;
+    }
+    if (remainingHandoverWaitCount == 0) {
+      return null;
+    }
+    remainingHandoverWaitCount--;
+    return new CompactionStep.Wait(Blocker.COPY);
   }
 
   private static CompactionStep selectInstall(StoredCommit commit, Copy copy) {

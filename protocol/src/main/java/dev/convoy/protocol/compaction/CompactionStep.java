@@ -17,6 +17,9 @@ public sealed interface CompactionStep {
   /** Flush, and store the commit. */
   record Upload() implements CompactionStep {}
 
+  /** Submit {@code StoreCommand.offer_sealing}. It is selected once, even if it fails. */
+  record OfferSealing() implements CompactionStep {}
+
   /** Replace the history below {@code end}. */
   record Compact(long end) implements CompactionStep {}
 

@@ -39,8 +39,9 @@ class CompactionPlannerTest {
   private final MetadataDelta.Builder snapshot = MetadataDelta.newBuilder().setVersion(1);
   private final ShardPlacement.Builder placement =
       snapshot.addShardsBuilder().setKey(SHARD_ID.toKey()).setPrimary("a");
-  private final CompactionPlanner planner = new CompactionPlanner();
+  private final CompactionPlanner planner = new CompactionPlanner(END);
   private HistoryDemand demand = new HistoryDemand(true, NOBODY, NOBODY);
+  private long forcedEnd;
   private long historyStart;
   private long lastResetEnd = END;
   private long sealedTombstoneCount;
@@ -81,6 +82,39 @@ class CompactionPlannerTest {
 
     lastResetEnd = 2 * END;
     assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
+  }
+
+  @Test
+  void sealingIsOfferedOnceAndWaitsForTheHandoverOnlyAWhile() {
+    prepareSealing();
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.OfferSealing());
+    placement.setPreferredPrimary("b");
+    for (int count = 0; count < CompactionPlanner.MAX_HANDOVER_WAIT_COUNT; count++) {
+      assertThat(selectStep("a")).isEqualTo(new CompactionStep.Wait(Blocker.COPY));
+    }
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
+  }
+
+  @Test
+  void declinedOfferDelaysNothing() {
+    prepareSealing();
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.OfferSealing());
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
+  }
+
+  @Test
+  void forcedSealingIsNotOfferedByAnyLaterStep() {
+    prepareSealing();
+    forcedEnd = END;
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
+    forcedEnd = 0;
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
+  }
+
+  private void prepareSealing() {
+    snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.CAPABILITIES.getNumber());
+    snapshot.getIndicesBuilder(0).setStream("events").setRolledOverMillis(1);
+    placement.addAllVoters(List.of("a", "b", "c")).getCommitBuilder().setEnd(END);
   }
 
   @Test
@@ -189,6 +223,6 @@ class CompactionPlannerTest {
     var copy =
         new CompactionPlanner.Copy(
             SHARD_ID, status, LogLineage.EMPTY.addRecord(record), () -> demand);
-    return planner.selectStep(ClusterState.EMPTY.apply(snapshot.build()), node, copy, 0);
+    return planner.selectStep(ClusterState.EMPTY.apply(snapshot.build()), node, copy, forcedEnd);
   }
 }

@@ -48,7 +48,8 @@ final class CopyCompaction {
 
   private final ShardContext context;
   private final HostedCopy copy;
-  private final CompactionPlanner planner = new CompactionPlanner();
+  private final CompactionPlanner planner =
+      new CompactionPlanner(CompactionPlanner.MIN_OFFERED_COUNT);
   private final LeaderSealLookup leaderSeal;
   private final ReentrantLock lock = new ReentrantLock(true);
   private volatile String obstacle = "";
@@ -178,6 +179,8 @@ final class CopyCompaction {
       case CompactionStep.Sleep _, CompactionStep.Wait _ -> {}
       case CompactionStep.RecordGarbage _ ->
           submitCommand(StoreCommand.newBuilder().setRecordGarbage(true));
+      case CompactionStep.OfferSealing _ ->
+          submitCommand(StoreCommand.newBuilder().setOfferSealing(term));
       case CompactionStep.LogReset _ -> {
         return tryLogReset(term);
       }

@@ -104,6 +104,7 @@ final class StoreControl {
       if (command.hasRecordCommit()
           || command.hasAdvanceVersion()
           || command.hasDiscardObjects()
+          || command.hasOfferSealing()
           || payload.length > MAX_REMOTE_COMMAND_BYTES) {
         throw new ConvoyException(
             ErrorCode.ACCESS_DENIED, "another cluster may only pin commits and report damage");

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  */
 final class PrimaryBalancer {
   private static final int MAX_HANDOVERS_PER_ROUND = 500;
+  private static final long MAX_MOVED_UNSEALED_COUNT = 100_000;
   private static final double TOLERATED_IMBALANCE = 0.1;
 
   /** A primary hands over if it has less than this part of a backup's power. */
@@ -35,6 +36,12 @@ final class PrimaryBalancer {
 
   /** Any node keeps up with a set below this part of the target rate. */
   private static final double MIN_RELATIVE_SET_LOAD = 0.03;
+
+  /**
+   * A primary is busy from this part of the target rate on, and a backup free below this part of
+   * that.
+   */
+  private static final double MIN_RELATIVE_SEALING_LOAD = 0.25;
 
   private final Transaction transaction;
   private final Topology topology;
@@ -88,6 +95,32 @@ final class PrimaryBalancer {
         });
   }
 
+  /**
+   * Lets a backup seal {@code shard} if its primary is busy with other shards' writes. The shards
+   * of a set get the same one, so that its other backup keeps commits fast. The load falls with
+   * every move, so no shard returns. See journal/sealing-on-backups.md.
+   */
+  void moveSealing(ShardPlacement shard, long term) {
+    if (shard.getTerm() != term || !topology.isStable(shard)) {
+      return;
+    }
+    WriteLoad loads = transaction.getSamples().getWriteLoad(transaction);
+    double load = loads.getPrimaryLoad(shard.getPrimary());
+    if (load
+        >= MIN_RELATIVE_SEALING_LOAD
+            * ClusterSettings.getTargetShardRate(transaction.getCluster())) {
+      shard.getVotersList().stream()
+          .filter(
+              node ->
+                  loads.getPrimaryLoad(node) < MIN_RELATIVE_SEALING_LOAD * load
+                      && !topology.isBusyController(node))
+          .min(
+              Comparator.comparingDouble(loads::getNodeLoad)
+                  .thenComparing(Comparator.naturalOrder()))
+          .ifPresent(target -> requestHandovers(List.of(shard), target));
+    }
+  }
+
   boolean hasRequestedHandover() {
     return handoverCount > 0;
   }
@@ -120,7 +153,15 @@ final class PrimaryBalancer {
           state.shardTable().getOutlines().entrySet().stream()
               .filter(shard -> outlineCounts.containsKey(shard.getValue()))
               .map(Map.Entry::getKey);
-      balanceSets(sortShards.apply(shardIds).map(List::of), shardCounts, _ -> false);
+      // A new primary would upload all the unsealed files again, or restart their sealing.
+      Stream<ShardPlacement> shards =
+          sortShards
+              .apply(shardIds)
+              .filter(
+                  shard ->
+                      shard.getCommit().getEnd() - shard.getCommit().getHistoryStart()
+                          < MAX_MOVED_UNSEALED_COUNT);
+      balanceSets(shards.map(List::of), shardCounts, _ -> false);
     }
   }
 

@@ -63,6 +63,8 @@ public final class Reports {
     ShardPlacement shard = transaction.getState().shards().get(ShardId.fromKey(command.getKey()));
     if (command.hasAdvanceVersion()) {
       transaction.advanceVersion();
+    } else if (shard != null && command.hasOfferSealing()) {
+      new PrimaryBalancer(transaction).moveSealing(shard, command.getOfferSealing());
     } else if (shard != null) {
       transaction.putShard(
           StoreCommands.apply(shard, command, transaction.getRunningMillis()).toBuilder());

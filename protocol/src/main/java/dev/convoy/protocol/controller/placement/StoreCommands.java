@@ -80,7 +80,7 @@ public final class StoreCommands {
               .setRetainedSinceMillis(runningMillis);
         }
       }
-      case ADVANCE_VERSION -> {}
+      case ADVANCE_VERSION, OFFER_SEALING -> {}
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the store command has no kind");
     }
     return result

@@ -5,10 +5,12 @@ import static dev.convoy.protocol.controller.FleetFixture.listWriteShards;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
+import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.FleetFixture;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -193,6 +196,34 @@ class BurstDetectorTest {
     runSeconds(10);
 
     assertThat(sumOfferedRates().getOrDefault(weakNode, 0.0)).isLessThanOrEqualTo(15_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 200})
+  void sealingMovesOnceToOneBackupOfASetUnlessThatIsABusyPrimaryToo(int nodeCount) {
+    createSettledFleet(nodeCount);
+    Map<String, Set<String>> targetsByPrimary = new HashMap<>();
+    for (int rank = 100; rank < 140; rank++) {
+      ShardPlacement shard = listWriteShards(fleet.leader, rank).getFirst();
+      fleet.leader.rollOver(
+          fleet.leader.getState().indices().get(shard.getKey().getIndexUuid()).getStream());
+      assertThat(offerSealing(shard, shard.getTerm() - 1)).isEqualTo(shard.getPrimary());
+
+      String target = offerSealing(shard, shard.getTerm());
+      assertThat(target.equals(shard.getPrimary())).isEqualTo(nodeCount == 3);
+      assertThat(offerSealing(shard, shard.getTerm() + 1)).isEqualTo(target);
+      targetsByPrimary.computeIfAbsent(shard.getPrimary(), _ -> new HashSet<>()).add(target);
+    }
+    assertThat(targetsByPrimary.values()).allMatch(targets -> targets.size() == 1);
+  }
+
+  /** Returns the primary afterwards. */
+  private String offerSealing(ShardPlacement shard, long term) {
+    fleet.leader.execute(
+        Command.newBuilder()
+            .setStore(StoreCommand.newBuilder().setKey(shard.getKey()).setOfferSealing(term)));
+    fleet.leader.stepPrimaries();
+    return fleet.leader.getState().shards().get(ShardId.fromKey(shard.getKey())).getPrimary();
   }
 
   private void createFleet(int nodeCount) {
