@@ -260,16 +260,17 @@ final class BenchmarkRun {
       if (!isWriteIndex && streams.rollOverStreams() > 0) {
         throw new IllegalStateException("a rollover failed during the preload");
       }
-      streams.waitUntilGreen();
       int laterCount = options.generationCount - 1 - generation;
       if (options.sealInterval > 0
           && laterCount > 0
           && (laterCount - 1) % options.sealInterval == 0) {
+        streams.waitUntilGreen();
         activeStreams.sealPreloadedStreams();
         sealedEventCount = writes.getAcknowledgedEventCount();
         System.err.println("Sealed " + (generation + 1) + " generations");
       }
     }
+    streams.waitUntilGreen();
     waitUntilPreloadIsCounted(activeStreams);
     writes.getLatency().finishInterval(false);
     if (pausedFollower == null) {

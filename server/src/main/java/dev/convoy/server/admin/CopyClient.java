@@ -1,5 +1,7 @@
 package dev.convoy.server.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.convoy.model.Branch;
 import dev.convoy.model.CheckpointToken;
@@ -29,31 +31,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs an operation on every copy of some shards, with one request per node. */
 public final class CopyClient {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MAINTENANCE_TIMEOUT = Duration.ofHours(12);
-  private static final Comparator<CopyReport> REPORT_ORDER =
+
+  /** An operation on more shards is too long for an I/O thread. */
+  static final int MAX_INLINE_SHARDS = 256;
+
+  private static final Comparator<CopyReport> SHARD_ORDER =
       Comparator.comparing((CopyReport copy) -> copy.index().getName())
-          .thenComparing(CopyReport::shardId)
-          .thenComparing(CopyReport::role)
-          .thenComparing(CopyReport::node);
+          .thenComparing(CopyReport::shardId);
+  private static final Comparator<CopyReport> COPY_ORDER =
+      Comparator.comparing(CopyReport::role).thenComparing(CopyReport::node);
 
   private final MetadataService metadata;
   private final NodeClient nodes;
+  private final Executor listingExecutor;
 
-  public CopyClient(MetadataService metadata, NodeClient nodes) {
+  public CopyClient(MetadataService metadata, NodeClient nodes, Executor listingExecutor) {
+    this.listingExecutor = listingExecutor;
     this.metadata = metadata;
     this.nodes = nodes;
   }
 
   /**
    * Makes one attempt to bring every copy to {@code token}, in which position 0 stands for all that
-   * the shard has committed. Never fails, as {@link #run}.
+   * the shard has committed. Reports errors as {@link #run}.
    */
   public CompletableFuture<List<CopyReport>> waitUntilApplied(CheckpointToken token) {
     Map<ShardId, Long> unknownEnds = new HashMap<>(token.committedEnds());
@@ -117,7 +125,10 @@ public final class CopyClient {
     return run(operation, argumentsByShard);
   }
 
-  /** Never fails: the report of a copy that did not answer holds the error. */
+  /**
+   * The report of a copy that did not answer holds the error. Fails only with a 429, if the
+   * operation has over {@link #MAX_INLINE_SHARDS} shards and too many such requests wait.
+   */
   public CompletableFuture<List<CopyReport>> run(
       Operation operation, Map<ShardId, Long> argumentsByShard) {
     return sendRequests(operation, argumentsByShard, _ -> ByteString.EMPTY);
@@ -127,25 +138,60 @@ public final class CopyClient {
       Operation operation,
       Map<ShardId, Long> argumentsByShard,
       Function<ShardId, ByteString> marksEncoder) {
-    ClusterState state = metadata.getState();
-    Map<String, NodeRequest> requests = new HashMap<>();
-    argumentsByShard.forEach(
-        (shardId, argument) -> {
-          List<CopyReport> copies = listCopies(state, shardId);
-          for (CopyReport copy :
-              operation == Operation.READ_ERASURE ? addOtherDataNodes(state, copies) : copies) {
-            NodeRequest request = requests.computeIfAbsent(copy.node(), NodeRequest::new);
-            request.copies.add(copy);
-            request.message.addTargets(
-                CopyRequest.Target.newBuilder()
-                    .setKey(shardId.toKey())
-                    .setArgument(argument)
-                    .setMarks(marksEncoder.apply(shardId)));
-          }
-        });
-    return Futures.collectResults(
-            requests.values().stream().map(request -> sendRequest(operation, request)).toList())
-        .thenApply(reports -> reports.stream().flatMap(List::stream).sorted(REPORT_ORDER).toList());
+    Executor executor = selectExecutor(argumentsByShard.size());
+    return CompletableFuture.completedFuture(metadata.getState())
+        .thenApplyAsync(
+            state -> listCopiesInOrder(state, operation, argumentsByShard.keySet()), executor)
+        .thenCompose(
+            copies -> {
+              Map<String, NodeRequest> requests = new HashMap<>();
+              for (int position = 0; position < copies.size(); position++) {
+                ShardId shardId = copies.get(position).shardId();
+                NodeRequest request =
+                    requests.computeIfAbsent(copies.get(position).node(), NodeRequest::new);
+                request.positions.add(position);
+                request.message.addTargets(
+                    CopyRequest.Target.newBuilder()
+                        .setKey(shardId.toKey())
+                        .setArgument(requireNonNull(argumentsByShard.get(shardId)))
+                        .setMarks(marksEncoder.apply(shardId)));
+              }
+              return Futures.collectResults(
+                      requests.values().stream()
+                          .map(request -> sendRequest(operation, request))
+                          .toList())
+                  .thenApplyAsync(responses -> addStatuses(copies, responses), executor);
+            });
+  }
+
+  /** Returns the executor for work that takes time in {@code shardCount}. */
+  Executor selectExecutor(int shardCount) {
+    return shardCount > MAX_INLINE_SHARDS ? listingExecutor : Runnable::run;
+  }
+
+  private static List<CopyReport> listCopiesInOrder(
+      ClusterState state, Operation operation, Set<ShardId> shardIds) {
+    return shardIds.stream()
+        .map(shardId -> listCopies(state, shardId))
+        .filter(copies -> !copies.isEmpty())
+        .sorted(Comparator.comparing(List::getFirst, SHARD_ORDER))
+        .map(
+            copies ->
+                operation == Operation.READ_ERASURE ? addOtherDataNodes(state, copies) : copies)
+        .flatMap(copies -> copies.stream().sorted(COPY_ORDER))
+        .toList();
+  }
+
+  private static List<CopyReport> addStatuses(
+      List<CopyReport> copies, List<NodeResponse> responses) {
+    List<CopyReport> reports = new ArrayList<>(copies);
+    for (NodeResponse response : responses) {
+      for (int index = 0; index < response.positions.size(); index++) {
+        int position = response.positions.get(index);
+        reports.set(position, copies.get(position).withStatus(response.statuses.get(index)));
+      }
+    }
+    return Collections.unmodifiableList(reports);
   }
 
   /** Returns what each data node has left of deleted indices. A silent node may have any file. */
@@ -191,7 +237,6 @@ public final class CopyClient {
     List<CopyReport> reports = new ArrayList<>(copies);
     for (NodeInfo node : state.nodes().values()) {
       if (node.getHoldsData()
-          && !copies.isEmpty()
           && copies.stream().noneMatch(copy -> copy.node().equals(node.getName()))) {
         CopyReport first = copies.getFirst();
         reports.add(
@@ -202,8 +247,7 @@ public final class CopyClient {
     return reports;
   }
 
-  private CompletableFuture<List<CopyReport>> sendRequest(
-      Operation operation, NodeRequest request) {
+  private CompletableFuture<NodeResponse> sendRequest(Operation operation, NodeRequest request) {
     Duration timeout =
         switch (operation) {
           case WAIT_UNTIL_APPLIED -> CopyService.APPLY_TIMEOUT.plus(READ_TIMEOUT);
@@ -211,20 +255,20 @@ public final class CopyClient {
           default -> READ_TIMEOUT;
         };
     byte[] payload = request.message.setOperation(operation).build().toByteArray();
-    List<CopyReport> copies = request.copies;
+
     return nodes
         .request(request.node, Action.SHARD_ADMIN, payload, timeout)
         .thenApply(response -> NodeClient.parse(CopyResponse.parser(), response).getCopiesList())
         .exceptionally(
-            failure -> Collections.nCopies(copies.size(), CopyService.describeFailure(failure)))
-        .thenApply(
-            statuses ->
-                IntStream.range(0, copies.size())
-                    .mapToObj(i -> copies.get(i).withStatus(statuses.get(i)))
-                    .toList());
+            failure ->
+                Collections.nCopies(request.positions.size(), CopyService.describeFailure(failure)))
+        .thenApply(statuses -> new NodeResponse(request.positions, statuses));
   }
 
-  private record NodeRequest(String node, List<CopyReport> copies, CopyRequest.Builder message) {
+  private record NodeResponse(List<Integer> positions, List<CopyStatus> statuses) {}
+
+  /** {@code positions} has the index of each target in the list of all reports. */
+  private record NodeRequest(String node, List<Integer> positions, CopyRequest.Builder message) {
     NodeRequest(String node) {
       this(node, new ArrayList<>(), CopyRequest.newBuilder());
     }

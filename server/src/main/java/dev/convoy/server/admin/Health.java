@@ -1,6 +1,7 @@
 package dev.convoy.server.admin;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -37,19 +38,22 @@ public record Health(
   /** Returns the health of each index by name. */
   public static SortedMap<String, Health> assessIndices(
       ClusterState state, List<IndexInfo> indices, List<CopyReport> reports) {
-    Map<String, List<CopyReport>> reportsByIndex = CopyReport.groupByIndex(reports);
+    Map<ShardId, List<CopyReport>> reportsByShard =
+        reports.stream()
+            .filter(copy -> !isAutomaticReplica(state, copy))
+            .collect(Collectors.groupingBy(CopyReport::shardId));
     SortedMap<String, Health> result = new TreeMap<>();
     for (IndexInfo index : indices) {
-      Map<Integer, List<CopyReport>> reportsByShard =
-          reportsByIndex.getOrDefault(index.getName(), List.of()).stream()
-              .filter(copy -> !isAutomaticReplica(state, copy))
-              .collect(Collectors.groupingBy(copy -> copy.shardId().shard()));
+
       int expectedCopies =
           VoterCounts.getExpectedCount(state, index) + IndexSettings.getSearchReplicaCount(index);
       Health health = EMPTY;
       for (int shard = 0; shard < index.getShardCount(); shard++) {
         health =
-            health.add(assessShard(reportsByShard.getOrDefault(shard, List.of()), expectedCopies));
+            health.add(
+                assessShard(
+                    reportsByShard.getOrDefault(new ShardId(index.getUuid(), shard), List.of()),
+                    expectedCopies));
       }
       result.put(index.getName(), health);
     }

@@ -130,6 +130,14 @@ public final class HealthMonitor {
             .exceptionally(result::completeExceptionally);
   }
 
+  /** As {@link #assessSelection}, for a selector that may list every index. */
+  public CompletableFuture<Assessment> assessListing(
+      Function<ClusterState, List<IndexInfo>> selector) {
+    return CompletableFuture.completedFuture(selector)
+        .thenComposeAsync(
+            this::assessSelection, copies.selectExecutor(metadata.getState().shards().size()));
+  }
+
   /** A missing index is red rather than an error, so that a caller can wait for it. */
   public CompletableFuture<Assessment> assessSelection(
       Function<ClusterState, List<IndexInfo>> selector) {

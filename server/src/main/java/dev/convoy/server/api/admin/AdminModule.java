@@ -57,7 +57,7 @@ public final class AdminModule {
     this.config = config;
     this.metadata = metadata;
     var nodes = new NodeClient(transport, metadata);
-    copies = new CopyClient(metadata, nodes);
+    copies = new CopyClient(metadata, nodes, executors.listingWorkers);
     nodeStatistics = new NodeStatisticsService(metadata, nodes, sources);
     metrics = new NodeMetrics(config, monitor, metadata, shards, sources);
     copyService = new CopyService(metadata, shards, executors.adminWorkers);

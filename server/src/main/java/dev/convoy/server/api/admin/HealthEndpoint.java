@@ -62,7 +62,7 @@ final class HealthEndpoint {
 
   private CompletableFuture<Assessment> assessTarget(RestRequest request) {
     CompletableFuture<Assessment> indices =
-        monitor.assessSelection(state -> TargetResolver.resolveIndices(state, request));
+        monitor.assessListing(state -> TargetResolver.resolveIndices(state, request));
     return request.getParameter("target", "").isEmpty()
         ? monitor.addNodeProblems(indices)
         : indices;

@@ -22,7 +22,9 @@ class FollowEndpointsTest {
             .setCluster(metadata.getState().cluster().toBuilder().setName("east")));
     metadata.setCatalogStalenessNanos(TimeUnit.SECONDS.toNanos(8));
     var router = new Router();
-    new FollowEndpoints(metadata, new FollowerLags(null, metadata, new CopyClient(metadata, null)))
+    new FollowEndpoints(
+            metadata,
+            new FollowerLags(null, metadata, new CopyClient(metadata, null, Runnable::run)))
         .registerRoutes(router);
     Router.Match match = router.findRoute("GET", "/_ccr/stats");
     var request = new RestRequest(match.route(), match.parameters(), new byte[0], _ -> true, 0);
