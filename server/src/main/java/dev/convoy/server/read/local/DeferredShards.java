@@ -48,7 +48,6 @@ final class DeferredShards {
   private final Queue<DeferredShard> deferredShards;
   private final LookupMemo memo;
   private int idleCandidateCount;
-  private boolean hasSealedCandidate;
 
   /** When {@link #pollTarget} last returned a shard. */
   private @Nullable Long lastPollNanos;
@@ -144,20 +143,7 @@ final class DeferredShards {
       int countBefore = deferredShards.size();
       enqueueIdleShards(execution);
       idleCandidateCount = deferredShards.size() - countBefore;
-      if (budget.isTrial() && expectsDiskRead(execution)) {
-        budget.abortTrial();
-      }
     }
-  }
-
-  /** If the newest generation alone would fill the page, the write index probably does. */
-  private boolean expectsDiskRead(SearchExecution execution) {
-    DeferredShard newest = deferredShards.peek();
-    return hasSealedCandidate
-        && newest != null
-        && (memo.lookup == null
-            || !memo.lookup.isWholeQuery()
-            || newest.match.count() < execution.countMissingHits());
   }
 
   /** Returns the next shard to open, or null once {@code execution} has counted all the others. */
@@ -236,7 +222,6 @@ final class DeferredShards {
       }
       for (TermMatches.Match match : matches) {
         if (match.count() != 0) {
-          hasSealedCandidate |= part.shards.isLikelySealed(match.summary());
           deferredShards.add(new DeferredShard(match, part.index));
         }
       }

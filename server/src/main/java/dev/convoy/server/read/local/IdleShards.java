@@ -41,7 +41,6 @@ final class IdleShards {
   private final long stateVersion;
   private final long epoch;
   private final IdleWatch watch;
-  private long maxSealedTimestamp = Long.MIN_VALUE;
 
   /** The parts of the node that know its copies. */
   record Context(
@@ -84,11 +83,6 @@ final class IdleShards {
     return Freshness.computeStalenessNanos(watch.getFreshAtNanos(part.group), nowNanos);
   }
 
-  /** Generations are sealed in the order of their age, with few exceptions. */
-  boolean isLikelySealed(ShardSummary summary) {
-    return summary.maxTimestamp() <= maxSealedTimestamp;
-  }
-
   /** Returns whether every idle copy is still on this node, with the same summary. */
   boolean isUnchanged() {
     return watch.isValid() && summaries.isCurrent();
@@ -110,9 +104,6 @@ final class IdleShards {
           group == IdleWatch.NO_GROUP ? null : context.coverage.findSummary(shardId);
       idleSummaries.add(summary);
       if (copy != null && index != null && summary != null) {
-        if (copy.getIndex().getHistoryStart() > 0) {
-          maxSealedTimestamp = Math.max(maxSealedTimestamp, summary.maxTimestamp());
-        }
         positions.set(position);
         List<?> mappingKey =
             List.of(index.getMappingJson(), SearchLimits.getMaxResultWindow(index));
