@@ -60,6 +60,7 @@ The [manual](../README.md#manual) describes today's.
 | [placement-groups](placement-groups.md) | Bounding the primaries that a bulk contacts |
 | [slow-nodes](slow-nodes.md) | Moving roles away from slow nodes |
 | [primary-selection](primary-selection.md) | Selecting primaries by speed and steal |
+| [group-commit](group-commit.md) | The roofline of a primary, the rate per set, and grouped requests |
 | [cold-primaries](cold-primaries.md) | What a new primary costs, and its warm-up |
 | [silent-nodes](silent-nodes.md) | Silent primaries and failed links |
 | [search-scaling](search-scaling.md) | Search replicas for the shards of busy nodes |

@@ -180,7 +180,8 @@ def summarize_counters(counters: collections.Counter[tuple[str, ...]], event_cou
     stages = {stage: [round(counters["stage", stage, "sum"] * 1e3 / counters["stage", stage, "+Inf"], 2), find_bound_ms(stage, 0.99), find_bound_ms(stage, 0.999)]
               for stage in sorted({key[1] for key in counters if key[0] == "stage"})}
     return {"cpu_us_per_event": round(counters["process",] * 1e6 / event_count, 1), "cpu_us_by_thread": list_micros("run"),
-            "queued_us_by_thread": list_micros("wait"), "stage_mean_p99_p999_ms": stages}
+            "queued_us_by_thread": list_micros("wait"), "log_frames": counters["stage", "fsync", "+Inf"], "requests": counters["stage", "validate", "+Inf"],
+            "stage_mean_p99_p999_ms": stages}
 
 
 def measure_run(cluster: Cluster) -> int:

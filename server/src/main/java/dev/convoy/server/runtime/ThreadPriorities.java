@@ -38,6 +38,8 @@ final class ThreadPriorities {
   /** A shorter shortage is a burst, in which writes need the cores more than any merge. */
   static final int OVERLOAD_INTERVAL_COUNT = 150;
 
+  private static final int OVERLOAD_TRIAL_PERIOD_INTERVALS = 50;
+
   static final int RANKING_PERIOD_INTERVALS = 5;
 
   /** The part of one core below which background threads count as starved. */
@@ -203,7 +205,11 @@ final class ThreadPriorities {
     long count = hasSpareTime ? 0 : starvedIntervalCount + 1;
     starvedIntervalCount = count;
     backgroundPriority =
-        count % TRIAL_PERIOD_INTERVALS == 0
+        count
+                    % (count < OVERLOAD_INTERVAL_COUNT
+                        ? TRIAL_PERIOD_INTERVALS
+                        : OVERLOAD_TRIAL_PERIOD_INTERVALS)
+                == 0
             ? Priority.IDLE
             : count < OVERLOAD_INTERVAL_COUNT ? Priority.LOW : Priority.NORMAL;
     backgroundThreads.forEach(
@@ -294,6 +300,9 @@ final class ThreadPriorities {
     } else if (COLLECTOR_NAMES.matcher(name).lookingAt()) {
       collectorThreadIds.add(threadId);
       priority = collectorPriority;
+    } else if (name.equals("load-sampler")) {
+      // Its delays must show a throttled process, and not the process's other threads.
+      priority = Priority.HIGH;
     } else if (name.equals("ZDirector")) {
       scheduler.relaxTimers(threadId, DIRECTOR_TIMER_SLACK);
     } else if (SECONDARY_NAMES.matcher(name).lookingAt()) {

@@ -3,7 +3,9 @@ package dev.convoy.server.shard;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.monitor.WriteStage;
+import dev.convoy.server.runtime.GroupingExecutor;
 import dev.convoy.server.runtime.NodeExecutors;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one coordinator's writes on this node, collects their responses and times their stages. */
 final class PrimaryRequest {
@@ -20,18 +23,29 @@ final class PrimaryRequest {
   /** The protocol loop encodes this many results in less time than it takes to wake a worker. */
   private static final int MAX_INLINE_RESULTS = 1_024;
 
+  /** A group waits for the previous commit, unless that is slower than this. */
+  private static final Duration MAX_GROUP_WAIT = Duration.ofMillis(8);
+
+  /** One worker validates a group, so further requests go to the others. */
+  private static final int MAX_GROUP_ITEMS = 512;
+
   private final ShardContext context;
   private final WriteMeter meter;
   private final List<ShardWrite> writes;
   private final BiConsumer<ShardWrite, Consumer<ShardWriteResponse>> submitter;
   private final int itemCount;
   private final CompletableFuture<List<ShardWriteResponse>> future = new CompletableFuture<>();
+
+  /** Completes before the response is sent, and so before a sequential client's next request. */
+  private final CompletableFuture<Boolean> committed = new CompletableFuture<>();
+
   private final ShardWriteResponse[] responses;
   private final AtomicInteger nextIndex = new AtomicInteger();
   private final AtomicInteger unvalidatedCount;
   private final AtomicInteger unansweredCount;
   private final long arrivalNanos = System.nanoTime();
   private volatile long stageStartNanos = arrivalNanos;
+  private volatile boolean isGrouped;
 
   /** {@code submitter} validates one write, and later calls its second argument once. */
   PrimaryRequest(
@@ -49,19 +63,32 @@ final class PrimaryRequest {
     unansweredCount = new AtomicInteger(writes.size());
   }
 
-  /** Throws a 429 if {@code queue} is too long. */
-  CompletableFuture<List<ShardWriteResponse>> start(WriteQueue queue) {
+  /** Returns the executor of small requests, whose groups share a log frame and its messages. */
+  static GroupingExecutor createGroups(ShardContext context) {
+    return new GroupingExecutor(context.workers, MAX_GROUP_WAIT, context.loop::wakeUp);
+  }
+
+  /** Throws a 429 if {@code queue} is too long. Only a small request joins {@code groups}. */
+  CompletableFuture<List<ShardWriteResponse>> start(
+      WriteQueue queue, @Nullable GroupingExecutor groups) {
     meter.recordOffer(itemCount);
-    queue.submit(
-        itemCount,
+    Runnable task =
         () -> {
           finishStage(WriteStage.QUEUE);
           meter.recordQueueDelay(System.nanoTime() - arrivalNanos);
-          if (queue.isEmpty()) {
+          if (queue.getItemCount() == 0) {
             startHelpers();
           }
           validateWrites();
-        });
+        };
+    if (groups != null
+        && itemCount < 2 * MIN_ITEMS_PER_WORKER
+        && queue.getItemCount() < MAX_GROUP_ITEMS) {
+      isGrouped = true;
+      queue.submit(itemCount, task, timedTask -> groups.execute(timedTask, committed));
+    } else {
+      queue.submit(itemCount, task);
+    }
     return future;
   }
 
@@ -87,14 +114,18 @@ final class PrimaryRequest {
     }
     if (validatedCount > 0 && unvalidatedCount.addAndGet(-validatedCount) == 0) {
       finishStage(WriteStage.VALIDATE);
-      // Only this wakes the loop, so that it logs all records of the request with one flush.
-      context.loop.execute(() -> finishStage(WriteStage.LOOP));
+      // Only this wakes the loop, so that it logs all records of the request or group in one flush.
+      context.loop.enqueue(() -> finishStage(WriteStage.LOOP));
+      if (!isGrouped) {
+        context.loop.wakeUp();
+      }
     }
   }
 
   private void addResponse(int position, ShardWriteResponse response) {
     responses[position] = response;
     if (unansweredCount.decrementAndGet() == 0) {
+      committed.complete(true);
       long committedNanos = context.writeStages.finishStage(WriteStage.COMMIT, stageStartNanos);
       (itemCount <= MAX_INLINE_RESULTS ? context.shortCompletions : context.completions)
           .execute(

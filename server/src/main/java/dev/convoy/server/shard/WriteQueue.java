@@ -45,6 +45,11 @@ final class WriteQueue {
 
   /** Throws a 429, having queued nothing, if {@code task} would wait too long. */
   void submit(int itemCount, Runnable task) {
+    submit(itemCount, task, workers);
+  }
+
+  /** Like the other method. {@code executor} passes {@code task} to the workers. */
+  void submit(int itemCount, Runnable task, Executor executor) {
     if (exceedsDelay(REFUSAL_DELAY_NANOS)) {
       throw ConvoyException.overloaded(
           "%d items wait for the primaries of this node; retry later"
@@ -52,7 +57,7 @@ final class WriteQueue {
     }
     long queuedAtNanos = clock.getAsLong();
     queuedItemCount.addAndGet(itemCount);
-    workers.execute(
+    executor.execute(
         () -> {
           long startNanos = clock.getAsLong();
           lastDelayNanos = startNanos - queuedAtNanos;
@@ -66,8 +71,8 @@ final class WriteQueue {
         });
   }
 
-  boolean isEmpty() {
-    return queuedItemCount.get() == 0;
+  long getItemCount() {
+    return queuedItemCount.get();
   }
 
   boolean isBacklogged() {

@@ -98,7 +98,7 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
       equalCount += assigned.get(5) == Priority.NORMAL ? 1 : 0;
     }
 
-    assertThat(equalCount).isEqualTo(80);
+    assertThat(equalCount).isEqualTo(98);
   }
 
   @Test
@@ -139,6 +139,14 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
     heapUsage = 0.5;
     runIntervals(1, 0, 0);
     assertThat(assigned).containsEntry(5, Priority.NORMAL);
+  }
+
+  @Test
+  void loadSamplerHasTheHighestPriority() {
+    names.put(5, "load-sampler");
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
+
+    assertThat(assigned).containsEntry(5, Priority.HIGH);
   }
 
   @Test
