@@ -83,8 +83,11 @@ The [manual](../README.md#manual) describes today's.
 | [compaction-scheduling](compaction-scheduling.md) | When and where history is compacted |
 | [sealed-segments](sealed-segments.md) | The sealed file |
 | [search-indexes](search-indexes.md) | Value orders, impacts and whole columns |
+| [values-stored-once](values-stored-once.md) | Omitting wide columns, and pooling sealed arrays |
+| [sealing-on-backups](sealing-on-backups.md) | Keeping sealing away from writes, and its fixed cost |
 | [sealing-cpu](sealing-cpu.md) | Sealing from templates, and proving rows by the leader's digest |
 | [row-blocks](row-blocks.md) | Sources in sealed files |
+| [cold-hot-segments](cold-hot-segments.md) | Unsealed files beyond the page cache |
 | [cold-reads](cold-reads.md) | Reads that miss the page cache |
 | [object-store](object-store.md) | Commits and garbage collection in the store |
 | [undelete-and-restores](undelete-and-restores.md) | Undoing a deletion |

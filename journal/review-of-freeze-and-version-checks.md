@@ -37,7 +37,7 @@ Three upgrades of three regions from 43a9ebe2 then showed no violation: two with
 
 ## Unit tests and scripts, up to 87341596
 
-A model read these changes, and ran nothing. Four tests and one script became weaker, and are not yet restored.
+A model read these changes, and ran nothing. Four tests and one script became weaker, and were not restored at once. The first two are strict again: each fails on the mutant of its row.
 
 | Test | Verdict | Reason |
 |---|---|---|

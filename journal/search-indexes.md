@@ -34,7 +34,7 @@ Keeping everything would have cost about 19 B (calculated). A sorted file also h
 | Logs of the query comparison | 132.5, 134.5 | 79.3, 83.7 | 77.0, 85.0 |
 
 **The history workload now misses the goals of [sealed-segments](sealed-segments.md)**, 60 B and 45 B. It has fewer shipments and sensors than the reference workload, so all four identifier
-columns are narrow enough to be stored. The limit was chosen on the reference workload, and this was measured afterwards. A budget of bytes per file in place of a limit per field would bound that.
+columns are narrow enough to be stored. The limit was chosen on the reference workload, and this was measured afterwards. [Storing wide values once](values-stored-once.md) has since removed those columns and that of the points.
 
 Flushes and merges took 2.43 us per event before and 2.51 us after. Sealing took 8.39 and 8.35 us, so no addition's cost was resolved by itself. In its profile, value orders have 1.2%,
 the cells of points 1.7%, and all column values 3.3%.
