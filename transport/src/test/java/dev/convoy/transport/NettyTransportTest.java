@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -70,20 +69,24 @@ class NettyTransportTest {
     client.shareEventLoops(loops);
     server.registerRequestHandler(Action.GET, (_, _) -> new CompletableFuture<>());
     for (EventExecutor loop : loops) {
-      Callable<CompletableFuture<Boolean>> search =
-          () ->
-              client
-                  .request(address, Action.SEARCH, PAYLOAD, TIMEOUT)
-                  .thenApply(_ -> loop.inEventLoop());
-      assertThat(loop.submit(search).get().join()).isTrue();
+      CompletableFuture<Boolean> isAnsweredOnLoop =
+          completedFuture(loop)
+              .thenComposeAsync(
+                  _ ->
+                      client
+                          .request(address, Action.SEARCH, PAYLOAD, TIMEOUT)
+                          .thenApply(_ -> loop.inEventLoop()),
+                  loop);
+      assertThat(isAnsweredOnLoop.join()).isTrue();
     }
-    Callable<CompletableFuture<byte[]>> get =
-        () -> client.request(address, Action.GET, PAYLOAD, TIMEOUT);
-    CompletableFuture<byte[]> unanswered = loops.submit(get).get();
+    List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
+    loops
+        .submit(() -> unanswered.add(client.request(address, Action.GET, PAYLOAD, TIMEOUT)))
+        .sync();
 
     loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).await();
 
-    assertThat(getFailure(unanswered))
+    assertThat(getFailure(unanswered.getFirst()))
         .isInstanceOf(TransportException.class)
         .hasMessageContaining("closed");
     assertThat(client.request(address, Action.SEARCH, PAYLOAD, TIMEOUT).join()).isEqualTo(PAYLOAD);

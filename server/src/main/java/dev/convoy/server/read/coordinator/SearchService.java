@@ -39,7 +39,6 @@ public record SearchService(ReadCoordinator coordinator, SearchPlanner planner) 
    * that every page has the same sort values.
    */
   public CompletableFuture<SearchRequest> resolveSearch(PinnedTarget target, SearchRequest search) {
-    ClusterState state = coordinator.metadata().getState();
     ReadOptions options = target.parseOptions();
     return coordinator.read(
         options,

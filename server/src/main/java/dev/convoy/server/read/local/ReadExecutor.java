@@ -201,7 +201,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
       throw createStoppingError();
     }
     if (isOverloaded(scheduler)) {
-      throw ConvoyException.overloaded("this node receives reads faster than it answers them");
+      throw SearchScheduler.createOverloadError();
     }
     if (!permits.tryAcquire()) {
       throw ConvoyException.overloaded(

@@ -1,5 +1,6 @@
 package dev.convoy.server.read.local;
 
+import dev.convoy.model.ConvoyException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -38,6 +39,12 @@ final class SearchScheduler implements Executor {
    */
   private static final int MAX_OVERFULL_CHECKS = 32;
 
+  // Overload stretches cheap searches beyond the first quantum, and they would wait in the second
+  // level
+  // for seconds. With this backlog there, a preempted search is refused.
+  static final int MAX_SECOND_LEVEL_TASKS = 64;
+  static final long MAX_SECOND_LEVEL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SearchScheduler.class);
 
   private static final ThreadLocal<@Nullable Task> CURRENT_TASK = new ThreadLocal<>();
@@ -62,7 +69,10 @@ final class SearchScheduler implements Executor {
   private volatile long oldestNewTaskNanos;
   private volatile long newTasksSinceNanos;
 
-  /** {@code running} is in order of arrival in the level. */
+  /**
+   * {@code running} is in order of arrival in the level, except that {@link Task#hasPassedQueue}
+   * comes last.
+   */
   private record Level(long quantumNanos, Queue<Task> waiting, List<Task> running) {
     Level(long quantumNanos) {
       this(quantumNanos, new ArrayDeque<>(), new ArrayList<>());
@@ -76,6 +86,9 @@ final class SearchScheduler implements Executor {
     volatile boolean overfillsLevel;
     long queuedNanos;
     long startNanos;
+
+    /** It moved down while others waited for its level, and must not keep them from starting. */
+    boolean hasPassedQueue;
 
     // Confined to the task's thread.
     boolean isPreemptible;
@@ -182,10 +195,24 @@ final class SearchScheduler implements Executor {
     try {
       result.complete(callPreemptibly(task, work));
     } catch (PreemptedException preempted) {
-      submitTask(new Task(() -> runAttempt(work, isExpired, result), isExpired, task.level));
+      if (task.level == 1 && isSecondLevelFull()) {
+        result.completeExceptionally(createOverloadError());
+      } else {
+        submitTask(new Task(() -> runAttempt(work, isExpired, result), isExpired, task.level));
+      }
     } catch (Throwable failure) {
       result.completeExceptionally(failure);
     }
+  }
+
+  static ConvoyException createOverloadError() {
+    return ConvoyException.overloaded("this node receives reads faster than it answers them");
+  }
+
+  private synchronized boolean isSecondLevelFull() {
+    Queue<Task> waiting = levels.get(1).waiting;
+    return waiting.size() >= MAX_SECOND_LEVEL_TASKS
+        && clock.getAsLong() - waiting.element().queuedNanos > MAX_SECOND_LEVEL_DELAY_NANOS;
   }
 
   private static <T> T callPreemptibly(Task task, Supplier<T> work) {
@@ -260,17 +287,10 @@ final class SearchScheduler implements Executor {
   private List<Task> rebalanceLevels() {
     long nowNanos = clock.getAsLong();
     List<Task> started = new ArrayList<>(1);
-    for (Level level : levels) {
-      demoteTasks(level, nowNanos);
-      while (!level.waiting.isEmpty()
-          && level.running.size() < levelCapacity
-          && runningCount.get() < THREADS_PER_CORE * levelCapacity) {
-        Task task = level.waiting.remove();
-        task.startNanos = nowNanos;
-        level.running.add(task);
-        runningCount.incrementAndGet();
-        started.add(task);
-      }
+    levels.forEach(level -> demoteTasks(level, nowNanos));
+    // Each demotion frees a slot of the first level, which would otherwise take every free thread.
+    for (Level level : levels.reversed()) {
+      startWaitingTasks(level, nowNanos, started);
       for (int index = 0; index < level.running.size(); index++) {
         Task task = level.running.get(index);
         if (task.overfillsLevel != (index >= levelCapacity)) {
@@ -293,6 +313,25 @@ final class SearchScheduler implements Executor {
     return started;
   }
 
+  private void startWaitingTasks(Level level, long nowNanos, List<Task> started) {
+    int index = 0;
+    while (index < level.running.size() && !level.running.get(index).hasPassedQueue) {
+      index++;
+    }
+    while (!level.waiting.isEmpty()
+        && index < levelCapacity
+        && runningCount.get() < THREADS_PER_CORE * levelCapacity) {
+      Task task = level.waiting.remove();
+      task.startNanos = nowNanos;
+      level.running.add(index++, task);
+      runningCount.incrementAndGet();
+      started.add(task);
+    }
+    if (level.waiting.isEmpty()) {
+      level.running.forEach(task -> task.hasPassedQueue = false);
+    }
+  }
+
   private void demoteTasks(Level level, long nowNanos) {
     int index = 0;
     while (index < level.running.size()
@@ -304,6 +343,7 @@ final class SearchScheduler implements Executor {
         level.running.remove(index);
         int lowerLevel = task.level + 1;
         task.level = lowerLevel;
+        task.hasPassedQueue = !levels.get(lowerLevel).waiting.isEmpty();
         levels.get(lowerLevel).running.add(task);
       }
     }

@@ -1,6 +1,7 @@
 package dev.convoy.server.read.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
@@ -118,6 +119,41 @@ class SearchSchedulerTest {
     waitUntil(() -> scheduler.countWaitingTasks() == 1);
     assertThat(first.finishSearch()).isOne();
     assertThat(second.finishSearch()).isEqualTo(2);
+  }
+
+  @Test
+  void searchThatMovesDownDoesNotKeepAnEarlierOneWaiting() {
+    LongSearch first = startDemotedSearch();
+    LongSearch preempted = startDemotedSearch();
+    waitUntil(() -> scheduler.countWaitingTasks() == 1);
+    var pause = new CompletableFuture<String>();
+    var _ = scheduler.runPreemptibly(pause::join, () -> false);
+    waitUntil(() -> scheduler.countRunningTasks() == 2 && scheduler.countWaitingTasks() == 1);
+    nowNanos.addAndGet(SearchScheduler.FIRST_QUANTUM_NANOS);
+    scheduler.runPreemptibly(() -> "done", () -> false).join();
+
+    first.finishSearch();
+
+    waitUntil(() -> preempted.startCount.get() == 2);
+    pause.complete("done");
+  }
+
+  @Test
+  void preemptedSearchIsRefusedWhileTheSecondLevelHasALongBacklog() {
+    // This search holds the second level, because it started at the end of the test's clock.
+    long delayNanos = SearchScheduler.MAX_SECOND_LEVEL_DELAY_NANOS;
+    nowNanos.set(10 * delayNanos);
+    var _ = startDemotedSearch();
+    nowNanos.set(0);
+    for (int count = 1; count <= SearchScheduler.MAX_SECOND_LEVEL_TASKS + 1; count++) {
+      int expectedCount = count;
+      var _ = startDemotedSearch();
+      waitUntil(() -> scheduler.countWaitingTasks() == expectedCount);
+    }
+
+    nowNanos.addAndGet(delayNanos);
+
+    assertThatThrownBy(startDemotedSearch().result::join).hasMessageContaining("faster than");
   }
 
   @Test
