@@ -50,6 +50,9 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
   /** Bounds each wait for a catalog or for shards that make no progress. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Flushes outlive their request's timeout, so each round would add to those of the last. */
+  private static final int MAX_FLUSH_COUNT = 2_000;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -173,7 +176,10 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
       var _ =
           runOperation(
               CopyRequest.Operation.FLUSH,
-              pending.stream().filter(requiredEnds::containsKey).collect(Collectors.toSet()));
+              pending.stream()
+                  .filter(requiredEnds::containsKey)
+                  .limit(MAX_FLUSH_COUNT)
+                  .collect(Collectors.toSet()));
       pending.removeIf(shardId -> isStoredOrDeleted(shardId, requiredEnds));
       if (pending.isEmpty()) {
         return requiredEnds;
