@@ -131,7 +131,7 @@ final class DuplicateRemoval {
       removeOnceReplicated(repeat);
     } else if (undecidedStart == Long.MAX_VALUE) {
       next.run();
-    } else if (EpochProofs.listUnproven(host.getState().cluster()).isEmpty()) {
+    } else if (!awaitsProof(host.getState())) {
       checkedEnd = undecidedStart;
       scannedEnd = undecidedStart;
       undecidedStart = Long.MAX_VALUE;
@@ -140,6 +140,13 @@ final class DuplicateRemoval {
       throw ConvoyException.shardUnavailable(
           "whether two copies of an id are one event depends on a former leader's tail");
     }
+  }
+
+  /** Another {@code accept_loss} clears the index's flag, and so ends the wait for a late proof. */
+  private boolean awaitsProof(ClusterState state) {
+    return !EpochProofs.listUnproven(state.cluster()).isEmpty()
+        || (task.getIndex(state).getIncomplete()
+            && EpochProofs.isLateProofExpected(state.cluster()));
   }
 
   private void finishPage(long pageEnd) {
@@ -352,11 +359,12 @@ final class DuplicateRemoval {
 
   private List<Duplicate> matchCopies(ClusterState state, Map<ShardId, RecordResponse> responses) {
     var duplicates = new ArrayList<Duplicate>();
+    boolean awaitsProof = awaitsProof(state);
     for (List<EventCopy> copies : EventCopy.groupById(state, responses).values()) {
       for (EventCopy later : copies) {
         long laterEnd = requireNonNull(responses.get(later.shardId())).getEnd();
         for (EventCopy earlier : copies) {
-          switch (later.judgeDuplicate(state, earlier, copies)) {
+          switch (later.judgeDuplicate(state, earlier, copies, awaitsProof)) {
             case DUPLICATE -> duplicates.add(new Duplicate(earlier, later, laterEnd));
             case UNDECIDED -> undecidedStart = Math.min(undecidedStart, scannedEnd);
             case DISTINCT -> {}

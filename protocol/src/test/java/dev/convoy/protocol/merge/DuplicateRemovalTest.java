@@ -31,6 +31,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LogEnd;
+import dev.convoy.model.proto.Member;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
@@ -291,6 +292,31 @@ class DuplicateRemovalTest implements MergeHost {
     runRemoval(removal);
 
     assertThat(earlier.countLiveEvents()).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryOfADeletedEventAwaitsTheProofOfALeaderThatReturnsAfterItsAcceptedLoss(
+      boolean isLossAcceptedAgain) throws IOException {
+    new Generation(FIRST, FIRST, MILLIS).changeEvents(CURRENT, DocumentOrigins::applyEventDelete);
+    var retried = new Generation(SECOND, SECOND, MILLIS);
+    retried.index.setIncomplete(true);
+    EpochRecord.Builder epoch =
+        addUnprovenEpoch(SECOND).setLeader("east").setOutcome(EpochRecord.Outcome.LOSS_ACCEPTED);
+    Member.Builder east = Member.newBuilder().setRequestedRound(1);
+    east.getBootBuilder().setClusterUuid(epoch.getLeaderUuid());
+    snapshot.getClusterBuilder().getLeadershipBuilder().putMembers("east", east.build());
+    DuplicateRemoval removal = createRemoval(retried);
+    assertThatThrownBy(() -> runRemoval(removal)).isInstanceOf(ConvoyException.class);
+
+    if (isLossAcceptedAgain) {
+      retried.index.setIncomplete(false);
+    } else {
+      epoch.setOutcome(EpochRecord.Outcome.PROVEN);
+    }
+    runRemoval(removal);
+
+    assertThat(retried.countLiveEvents()).isEqualTo(isLossAcceptedAgain ? IDS.size() : 0);
   }
 
   /** Only a restored leader creates an event in a generation that has a successor. */

@@ -160,6 +160,29 @@ public final class EpochProofs {
         .anyMatch(record -> epochs.contains(record.getEpoch()) && isLedBy(cluster, record, member));
   }
 
+  /**
+   * Returns whether the leader of an epoch whose loss was accepted has returned, and is handing its
+   * tails over. That ends with the epoch's proof.
+   */
+  public static boolean isLateProofExpected(ClusterInfo cluster) {
+    return cluster.getLeadership().getMembersMap().keySet().stream()
+        .anyMatch(
+            member ->
+                MemberReports.isOutstanding(cluster, member)
+                    && !cluster.getFailover().getUnadoptedClustersList().contains(member)
+                    && hasAcceptedLoss(cluster, member));
+  }
+
+  /** Returns whether a report of {@code member} would prove an epoch whose loss was accepted. */
+  static boolean hasAcceptedLoss(ClusterInfo cluster, String member) {
+    return cluster.getLeadership().getEpochsList().stream()
+        .anyMatch(
+            record ->
+                record.getOutcome() == EpochRecord.Outcome.LOSS_ACCEPTED
+                    && record.getEpoch() < cluster.getEpoch()
+                    && isLedBy(cluster, record, member));
+  }
+
   private static boolean isUnproven(ClusterInfo cluster, EpochRecord record) {
     return record.getEpoch() != cluster.getEpoch()
         && record.getOutcome() == EpochRecord.Outcome.UNPROVEN;

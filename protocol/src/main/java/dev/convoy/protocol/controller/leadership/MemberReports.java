@@ -122,6 +122,10 @@ public final class MemberReports {
   public static void completeReport(Transaction transaction, String member) {
     Members.updateMember(
         transaction, member, updated -> updated.setReportedRound(updated.getRequestedRound()));
+    if (EpochProofs.hasAcceptedLoss(transaction.getCluster(), member)) {
+      // Without this proof, the removals have kept the pairs that they could not judge.
+      TailSources.scheduleAllDuplicateChecks(transaction);
+    }
     EpochProofs.recordProof(transaction, member);
     endExclusion(transaction, member);
   }

@@ -74,6 +74,15 @@ public final class TailSources {
     }
   }
 
+  /** Unfreezes every generation, so its time grows with their number. */
+  public static void scheduleAllDuplicateChecks(Transaction transaction) {
+    for (long uuid : transaction.getState().indices().keySet()) {
+      if (transaction.getState().hasIndex(uuid)) {
+        scheduleDuplicateCheck(transaction, uuid);
+      }
+    }
+  }
+
   /**
    * Takes over the removals that were pending in a member's catalog. A follower can receive a
    * merged tail before the catalog change that announces it, and then imports nothing as the next

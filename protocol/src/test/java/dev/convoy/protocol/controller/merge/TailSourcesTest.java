@@ -15,6 +15,8 @@ import dev.convoy.protocol.read.MinCheckpoint;
 import dev.convoy.protocol.read.RemovalWatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** West succeeds east without having mirrored the catalog in which east awaited a tail. */
 class TailSourcesTest {
@@ -60,6 +62,20 @@ class TailSourcesTest {
 
     assertThat(isCheckScheduled()).isTrue();
     assertThat(west.getIndex(INDEX).getIncomplete()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void proofRepeatsTheCheckOnlyAfterAnAcceptedLoss(boolean isLossAccepted) {
+    if (isLossAccepted) {
+      west.execute(Command.newBuilder().setAcceptLoss(true));
+      reportCheck(getRound());
+    }
+    assertThat(isCheckScheduled()).isFalse();
+
+    west.update(transaction -> MemberReports.completeReport(transaction, "home"));
+
+    assertThat(isCheckScheduled()).isEqualTo(isLossAccepted);
   }
 
   @Test
