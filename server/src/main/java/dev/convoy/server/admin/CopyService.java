@@ -73,8 +73,7 @@ public final class CopyService implements Transport.RequestHandler {
   private CopyResponse describeDeletedShards() {
     ShardService.DeletedShardStatus status = shards.advanceDeletedShardErasure();
     boolean isPinned =
-        !pinnedHistoryStarts.get().keySet().stream()
-            .allMatch(metadata.getState().shards()::containsKey);
+        !metadata.getState().shards().keySet().containsAll(pinnedHistoryStarts.get().keySet());
     // A forgotten index may have been deleted, or hold deleted documents.
     ClusterState state = metadata.getState();
     boolean hasOrphanedObjects =

@@ -9,7 +9,9 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.FollowScope;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
 import dev.convoy.model.proto.Command;
@@ -192,8 +194,16 @@ class HistoryScaleBenchmark {
             });
       }
       home.run(() -> {});
-      if (freezes) {
-        home.run(() -> home.controller.tick(nowMillis));
+      if (freezes && generation < generationCount - 1) {
+        // A rollover takes time for each unfrozen generation of its stream.
+        home.update(
+            transaction ->
+                home.state.unfrozenIndices().values().stream()
+                    .filter(RunningTime::isRolledOver)
+                    .forEach(
+                        index ->
+                            transaction.putIndex(
+                                FrozenLogs.closeIndex(index.toBuilder()).build())));
         home.confirmLogs();
       }
     }

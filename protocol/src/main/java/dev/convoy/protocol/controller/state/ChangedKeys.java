@@ -91,8 +91,8 @@ public final class ChangedKeys {
         delta::addRemovedStreams);
     compareValues(
         shards,
-        base.shards()::get,
-        target.shards()::get,
+        id -> base.shards().get(id),
+        id -> target.shards().get(id),
         delta::addShards,
         id -> delta.addRemovedShards(id.toKey()));
     compareValues(

@@ -7,6 +7,7 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.protocol.controller.ControllerFixture;
@@ -67,10 +68,16 @@ class TailSourcesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void proofRepeatsTheCheckOnlyAfterAnAcceptedLoss(boolean isLossAccepted) {
-    if (isLossAccepted) {
-      west.execute(Command.newBuilder().setAcceptLoss(true));
-      reportCheck(getRound());
-    }
+    EpochRecord.Builder epoch =
+        EpochRecord.newBuilder()
+            .setEpoch(1)
+            .setLeader("home")
+            .setOutcome(
+                isLossAccepted ? EpochRecord.Outcome.LOSS_ACCEPTED : EpochRecord.Outcome.UNPROVEN);
+    west.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster -> cluster.getLeadershipBuilder().clearEpochs().addEpochs(epoch)));
     assertThat(isCheckScheduled()).isFalse();
 
     west.update(transaction -> MemberReports.completeReport(transaction, "home"));
