@@ -39,7 +39,8 @@ The [manual](../README.md#manual) describes today's.
 | Entry | Subject |
 |---|---|
 | [region-failover](region-failover.md) | Electing a region |
-| [frozen-generations](frozen-generations.md) | Failovers and boots that skip unchanged generations |
+| [frozen-generations](frozen-generations.md) | Failovers and boots that skip unchanged generations, and their encoded entries |
+| [takeover](takeover.md) | What a promotion and the former leader's return cost the data nodes |
 | [short-boot-wait](short-boot-wait.md) | Ending the wait after a boot once no member knows of a rival |
 | [reads-without-controllers](reads-without-controllers.md) | Which reads a node without the catalog lease answers, and when it refuses the others |
 | [forgetful-clusters](forgetful-clusters.md) | Leadership when a whole cluster can be restored |

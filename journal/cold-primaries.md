@@ -18,7 +18,7 @@ Each column is one run, and the profile before is from a second one.
 ## Changes
 
 - **Warm-up from real writes.** Every node behind the load balancer coordinates bulks. It copies 2 MiB of them, and validates, applies and packs them 400,000 times in shards that exist only in memory, at idle priority. Synthetic events at the start would
-  compile the branches of another schema. A follower's nodes coordinate no bulk, and stay cold until a region failover.
+  compile the branches of another schema. A follower's nodes coordinate no bulk, and have [their own warm-up](takeover.md).
 - **Background work keeps a low weight.** One starved interval used to make all background threads equals until the cores had been idle for a second, which a running merge or seal prevents. They now get a tenth of the weight,
   try idle priority once a second, and become equals only after 30 s. The compiler and flushes become equals at once. A wait for a lock lifts only its owner.
 - **Standby connections.** The accepting side of a mutual TLS handshake took 10 ms of CPU time in a JVM's first 20, and 3 ms after 300. With 200 coordinators that is a second on the new primary's only transport thread (calculated).

@@ -35,7 +35,7 @@ A frozen index should behave like one whose report found no tail at once. Three 
   inside `putShard` would not do: callers write back placements that they read earlier, which would undo the new term.
 - **Unfreezing starts a term.** That voids delayed confirmations, and gives the primary a writer in the current epoch.
 
-Replication inside a cluster is unchanged, so a frozen shard still has a primary for uploads, snapshots and repairs. The price is that a node's start still elects once per copy that it led.
+Replication inside a cluster is unchanged, so a frozen shard still has a primary for uploads, snapshots and repairs. [A restart keeps its term](#restarts).
 
 A frozen copy needs no vouch: a write would first have changed the catalog, so the copy is as fresh as the node's state.
 
@@ -73,13 +73,29 @@ and each node held all 67,200 to 74,000 shards. No run gave a wrong answer.
 | A switchover, and one back 10 s later | Not reached | Writes stall for 3.7 s, and fresh searches for 6.1 s (one run) |
 | Home is killed, five times in 13 minutes | Not reached | A follower acknowledges after 17.8-19.2 s. Fresh searches succeed 24-70 s after home answers HTTP |
 
-What remains in proportion to the history:
+## Encoded entries
 
-- A node's start opens each of its copies and elects once per copy, which took 13-26 s for 70,000.
-- The merge of a report and each rollover still walk the list of a stream's generations.
+A node's state took 2.3 kB per shard, nearly all in protobuf objects: 685 MB for 300,000 shards. A new Raft leader scanned all of them for its counts and deadlines, in 1.5-5.3 s.
+
+| Option | Verdict |
+|---|---|
+| Intern the strings | Saved about 6% |
+| Keep each entry's protobuf bytes, or compress them in blocks | Not built. Every scan would decode every entry |
+| A shared message, the outline, and a row of the fields that differ | Chosen. A scan tests a few hundred outlines, and skips the shards if none matches. A field that the row's codec does not know stays in the outline |
+
+A decoded entry is cached by a weak reference. A soft one would let one search over all generations bring the old size back until the heap is full.
+The [controller's page](../docs/controller.md#measurements) has the results.
+
+## Restarts
+
+A node that restarts with a current disk keeps the terms of the frozen shards that it led, because the catalog fixes their logs. Before, the controller rewrote each placement, and the node logged an election for each.
+In one profile of a start with 70,000 copies, those steps had taken 8 of about 70 CPU seconds. The rest is spread over the compiler, the load of the state, and timers that visit every new copy.
+
+The start is therefore still linear: the last copy serves 11-20 s after the node answers HTTP. Copies that stay closed until their first use would remove that, but every service that lists a node's copies would need a second case. They were not built.
+
+## What remains in proportion to the history
+
+- A node's start opens each of its copies, and counts the votes for those that it leads.
+- After a change of epoch, a node's compaction scheduler visits every copy, in about 1 s for 70,000. Two more switchovers with 70,000 copies per node stalled writes for 3.5 and 3.6 s, and fresh searches for 7.0 and 8.4 s.
+- The merge of a report walks the list of a stream's generations.
 - `accept_loss` unfreezes every generation.
-- A new Raft leader scans all shards to build its counts and deadlines: [1.5-5.3 s at 300,000](../docs/controller.md#measurements).
-- A node's state takes 2.3 kB per shard, nearly all in protobuf objects. Interning their strings saved about 6%. A frozen entry could be stored encoded, behind `IndexSlot`.
-
-The five failovers added 0 to 220 generations to the 400 of each promotion, so the fences of a stream's shards are still not shared by design. To share them, delay
-the rollover of `DuplicateRemoval.fenceCreates` until the stream's other imports have passed their barrier: a rollover whose expected write index is gone does nothing.
