@@ -22,8 +22,8 @@ class LocalDataMutationTest extends MutationTestCase {
         new Mutation(
             "a promoted follower does not adopt the indices that it skipped",
             "controller.merge.IndexAdoption",
-            "return !catalog.getPartial() &&",
-            "return"),
+            "return !catalog.getPartial() && CatalogMarks",
+            "return CatalogMarks"),
         new Mutation(
             "the deletion of a local index covers the former leader's",
             "controller.merge.PendingDeletions",

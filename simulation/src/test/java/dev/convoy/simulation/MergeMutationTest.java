@@ -73,8 +73,8 @@ class MergeMutationTest extends MutationTestCase {
         new Mutation(
                 "a condition does not wait for the tail",
                 "write.OutstandingTails",
-                "&& !EpochProofs.listUnproven(cluster).isEmpty()",
-                "&& false")
+                "return !EpochProofs.listUnproven(cluster).isEmpty()",
+                "return false")
             .withScript(FaultScript.CONDITIONAL_WRITES_IN_TWO_EPOCHS),
         new Mutation(
             "a tombstone removes no duplicate",

@@ -159,9 +159,13 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
                 tls.authenticatePeer(tlsHandler.engine().getSession(), handshake.sender()));
       }
       transport.checkFeatureLevel(handshake);
-      if (handshake.purpose() == Purpose.METADATA
-          && !eventLoop.equals(transport.metadataEventLoop)) {
-        moveToEventLoop(context.channel(), transport.metadataEventLoop, handshake);
+      // An outbound connection has known its purpose from the start.
+      EventLoop dedicatedLoop =
+          this instanceof InboundConnection
+              ? transport.selectDedicatedLoop(handshake.purpose())
+              : null;
+      if (dedicatedLoop != null) {
+        moveToEventLoop(context.channel(), dedicatedLoop, handshake);
       } else {
         completeHandshake(handshake);
       }

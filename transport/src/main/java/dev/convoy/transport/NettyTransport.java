@@ -54,9 +54,13 @@ public final class NettyTransport implements Transport, Closeable {
   private final TransportSettings settings;
   private final EventLoopGroup eventLoops;
   private final EventLoop localEventLoop;
+  private final EventLoop localSearchLoop;
 
   /** Heartbeats that waited behind the data of a saturated node would report it as dead. */
-  final EventLoop metadataEventLoop;
+  private final EventLoop metadataEventLoop;
+
+  /** Replication that waited behind an overload of searches would make a follower stale. */
+  private final EventLoopGroup searchEventLoops;
 
   private final Dispatcher dispatcher;
   private final Peer localPeer;
@@ -81,6 +85,8 @@ public final class NettyTransport implements Transport, Closeable {
     int threadCount = coreCount <= 4 ? 1 : Math.clamp(coreCount / 16, 2, 4);
     eventLoops = Sockets.createEventLoops("transport", threadCount);
     localEventLoop = eventLoops.next();
+    searchEventLoops = Sockets.createEventLoops("transport-search", threadCount);
+    localSearchLoop = searchEventLoops.next();
     metadataEventLoop = Sockets.createEventLoops("transport-metadata", 1).next();
     ChannelFuture binding =
         new ServerBootstrap()
@@ -95,6 +101,7 @@ public final class NettyTransport implements Transport, Closeable {
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       var _ = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      var _ = searchEventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       var _ = metadataEventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       throw new IOException(
           "cannot bind the transport to %s:%d: %s"
@@ -200,6 +207,7 @@ public final class NettyTransport implements Transport, Closeable {
       connection.execute(() -> connection.close(CLOSED_REASON));
     }
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    searchEventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     metadataEventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
@@ -287,17 +295,29 @@ public final class NettyTransport implements Transport, Closeable {
             Objects.requireNonNullElseGet(
                 key.sharedLoop(),
                 () ->
-                    key.purpose() == Action.Purpose.METADATA
-                        ? metadataEventLoop
-                        : eventLoops.next()),
+                    Objects.requireNonNullElseGet(
+                        selectDedicatedLoop(key.purpose()), eventLoops::next)),
             key,
             followsFailure);
     scheduleConnect(connection, followsFailure ? RECONNECT_DELAY_MILLIS : 0);
     return connection;
   }
 
+  /** Returns null if {@code purpose} uses the threads that accept connections. */
+  @Nullable EventLoop selectDedicatedLoop(Action.Purpose purpose) {
+    return switch (purpose) {
+      case METADATA -> metadataEventLoop;
+      case SEARCH -> searchEventLoops.next();
+      default -> null;
+    };
+  }
+
   private EventLoop getLocalEventLoop(Action action) {
-    return action.getPurpose() == Action.Purpose.METADATA ? metadataEventLoop : localEventLoop;
+    return switch (action.getPurpose()) {
+      case METADATA -> metadataEventLoop;
+      case SEARCH -> localSearchLoop;
+      default -> localEventLoop;
+    };
   }
 
   private boolean executeLocally(Action action, Runnable task) {

@@ -238,6 +238,32 @@ class NettyTransportTest {
   }
 
   @Test
+  void busySearchHandlerDelaysNoOtherPurpose() {
+    var isRunning = new CompletableFuture<Boolean>();
+    var release = new CompletableFuture<byte[]>();
+    server.registerRequestHandler(
+        Action.GET,
+        (_, _) -> {
+          isRunning.complete(true);
+          return CompletableFuture.completedFuture(release.join());
+        });
+    CompletableFuture<byte[]> read = client.request(address, Action.GET, PAYLOAD, TIMEOUT);
+    isRunning.join();
+    try {
+      // Successive connections take the accepting threads in turn.
+      for (Action action :
+          List.of(Action.REPLICATE, Action.FOLLOW, Action.SHARD_ADMIN, Action.RECORD_LOOKUP)) {
+        server.registerRequestHandler(
+            action, (_, payload) -> CompletableFuture.completedFuture(payload));
+        assertThat(client.request(address, action, PAYLOAD, TIMEOUT).join()).isEqualTo(PAYLOAD);
+      }
+    } finally {
+      release.complete(PAYLOAD);
+    }
+    assertThat(read.join()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
   void replacesASilentlyDroppedConnection() throws IOException {
     try (TestSocksProxy proxy = new TestSocksProxy()) {
       NettyTransport proxied = startTransport("home", "c", 0, proxy.getAddress());
