@@ -128,6 +128,42 @@ The followers were **busy**, nearly all of them this time. Home still **waited**
 Also seen: `_forcemerge` of frozen generations reported failed shards on three of four drivers (`takes no writes in term 1`, `term 2 is no longer current`), and succeeded when repeated. The home region changed its Raft leader once during the preload, for an unknown reason.
 Twice the load, and a failover under load, have still not been run. The run cost 453 core-hours, of which the preload was 200 again: build the history on few machines first, or keep it.
 
-## Third run
+## Third run: 491ce7ab, on 60 + 60 + 60 nodes
 
 The questions: does a search still cost time for each generation, what do power loss in a zone and a region failover cost under the whole load, and what do 60 machines show that can be fixed before 200 are used?
+
+A trial on 60 home and 24 follower nodes, with 2,000 searches/s and a short history, came first. It acknowledged in 62 ms at p50 and 2 s at p99, and 150 to 1,300 ms in single intervals of 5 s.
+The stalls followed a rollover onto JVMs that had never been primaries, and sealing on the write primaries. The [warm-up of the write path](cold-primaries.md), [group commit](group-commit.md) and sealing on a backup, came from it.
+
+For the run itself the history was built by an earlier commit, and all 189 nodes were then restarted on 491ce7ab. The regions were writable after 47 s and green after 80 s.
+So the JVMs were cold, and the old generations lacked the time ranges by which a search skips them. The stores kept their objects in memory. The hosts took about 17% of the machines' time.
+
+**No answer was wrong in 5.8 million searches, and no acknowledged write was lost,** through a power loss in one zone of home and a partition of home with 300 s of writes that had not left it. 1.7 million events and 396,000 searches failed.
+**Every latency limit was missed, by more than before.**
+
+| | Measured | Requirement |
+|---|---|---|
+| Searches answered per second and follower | About 5,000 | 12,500 |
+| Acknowledgement at home, s | 2-10 | p99 0.1 |
+| Staleness | On 8 of 60 nodes it grew by 1 s per second, for five minutes | p99 1 s |
+| 400 rollovers, per driver, s | 3.7-5.2 | 2 |
+| Power loss in a zone | No write for about 10 s, and 25 s of backlog | |
+| Home cut off, until east acknowledges, s | 20-25. It then took at most 150,000 events/s, beside the searches | 20, and the whole load |
+| After the partition | East acknowledged nothing in the last 25 s of the load. The cause was not traced. Reads were complete 80 s after the load ended, at the latest | Complete in 20 s |
+
+| Machines | Count | Computing: p50, p90, max | Sending | Disk | Stolen | Idle | Queued |
+|---|---|---|---|---|---|---|---|
+| Home primaries | 12 | 43, 58, 58 | 21 | 1 | 10 | 24 | 158 |
+| Other home nodes | 48 | 10, 17, 23 | 10 | 1 | 17 | 63 | 9 |
+| East primaries, after the failover | 23 | 63, 68, 70 | 20 | 0 | 12 | 7 | 507 |
+| Other east nodes, then | 37 | 46, 66, 70 | 16 | 0 | 18 | 21 | 311 |
+
+What it showed:
+
+1. **Overload fed itself.** One attempt of a search sent 5.6 requests to other nodes. Of those, 1.05 were hedges and 0.5 were second tries after a refusal, so the load rose when it was already too high. 0.95 reads per attempt began on an I/O thread, and began again on a search thread.
+2. **The caches that make a search independent of the number of generations missed.** With 400 streams the cluster state changes every few milliseconds. Rebuilding a stream's shard list took 7% of all CPU time, and decoding frozen entries 11%.
+3. **Searches delayed following.** Both used one I/O thread. When it was seconds behind, connections timed out and repeated their TLS handshakes without end. Searches now have their own I/O threads.
+4. **Four of twelve primaries had no idle CPU while 44 nodes were idle.** The bounded relief did not start.
+5. **A health check cost 2 to 4 s of an I/O thread** with 160,000 copies. The drivers polled it after each generation, so the preload took 19 minutes. It now runs on another thread, and still takes time for each shard.
+
+The run cost 294 core-hours.

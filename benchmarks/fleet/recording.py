@@ -56,11 +56,17 @@ class Recording:
 
 
 def read_recording(path: Path, start_time: float, end_time: float) -> Recording:
+    """If the recorder was restarted within the window, only the samples after its last restart count, since its counters begin again."""
     with lzma.open(path, "rt") as lines:
         header, *records = (json.loads(line) for line in lines if line.endswith("\n"))
     counters: dict[str, float] = {}
-    samples = []
+    samples: list[Sample] = []
     for record in records:
+        if "host" in record:
+            if record["t"] > end_time:
+                break
+            counters, samples = {}, []
+            continue
         counters |= record["counters"]
         if start_time <= record["t"] <= end_time:
             samples.append(Sample(record["t"], dict(counters), record["round_trips_ms"]))
