@@ -155,6 +155,7 @@ The [manual](../README.md#manual) describes today's.
 | [young-and-idle-jvms](young-and-idle-jvms.md) | The ahead-of-time cache, and what wakes an idle node |
 | [steady-state](steady-state.md) | The main job's CPU over a generation's whole life, and what is left |
 | [jvm-options](jvm-options.md) | Collection pauses and recompilation |
+| [earlier-measurements](earlier-measurements.md) | The figures of earlier commits |
 | [scale](scale.md) | Runs on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits |
 | [state-distribution](state-distribution.md) | Large changes of the cluster state on many nodes |

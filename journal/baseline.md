@@ -1,7 +1,7 @@
 # The baseline, and what changed after it
 
 **The baseline is commit 4b4eff0**, the first at which the main job ran end to end with its restart, pause, bad-input,
-client and byte-count tests. docs/performance.md has the method. At 30,000 events/s and 2,500 searches/s over 400 streams it
+client and byte-count tests. docs/benchmark.md has the method. At 30,000 events/s and 2,500 searches/s over 400 streams it
 used 141 us and 342 zone and region bytes per event, with p99 of 48 ms to acknowledge, 15 ms to search and 288 ms until
 searchable. None of 270,000 answers was wrong.
 

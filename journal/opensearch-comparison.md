@@ -100,7 +100,7 @@ The baseline's second runs were slow, like the OpenSearch run that followed them
 Its earlier runs in baseline.md took 110-120 us, so take 120 as its figure.
 
 Before tuning (c53783e), the variants cost: logs 310 us per event; client ids 709 B on the network and 200 B on disk; bulks of
-10, 220 us; 2 KB events 768 us, with 30,000 events/s not sustained. docs/performance.md has the later figures.
+10, 220 us; 2 KB events 768 us, with 30,000 events/s not sustained. [Earlier measurements](earlier-measurements.md) has the later figures.
 
 ## What was left at f3e0a85
 

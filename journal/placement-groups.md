@@ -77,7 +77,7 @@ Preferring a primary in the coordinator's zone saves a crossing only in groups w
 
 ## On 45 machines
 
-Three regions of 15 nodes ran the whole load for ten minutes, first at e5a97df and then at a548f1b; [the figures](../docs/performance.md#the-whole-load) are from one run each. Both are inside the limits,
+Three regions of 15 nodes ran the whole load for ten minutes, first at e5a97df and then at a548f1b; [the figures](earlier-measurements.md#the-whole-load) are from one run each. Both are inside the limits,
 but the goal of being no worse than the release is missed. The p99 rose by about 2 ms to acknowledge, 4 ms to search and 40 ms until searchable.
 
 Groups can gain little at this size, where a bulk contacts 10 primaries instead of at most 15. The runs differ by every change between the two commits, so the cause is not isolated. What is known:

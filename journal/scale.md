@@ -1,6 +1,6 @@
 # Scale on separate machines
 
-docs/performance.md has the results of the largest runs. This entry has the steps and what went wrong.
+[Earlier measurements](earlier-measurements.md) has the results of the first large runs. This entry has the steps and what went wrong.
 
 ## From 9 to 329 machines
 
