@@ -42,4 +42,4 @@ every group went from 1 set to 7 or 8 within two minutes, in three rollovers of 
 The bulks' p99 rose from 0.3-1 s to 20 s, and searches fell from 4,800 to 700 a second. The unit test had assumed that less load always cures the symptom.
 
 The rule is gone. A backlog now lowers a set's capacity to no less than half of the target, so it at most doubles the sets. It counts for nothing when most groups have one, and the offered rate is the lowest of three rounds.
-A primary that manages under half of the target is therefore relieved only if it is [impaired](slow-nodes.md). These bounds have unit tests, and have not run on a fleet.
+A primary that manages under half of the target cannot be relieved by a split, and [hands over](primary-selection.md) instead.

@@ -20,7 +20,8 @@ a rollover and sealing, acknowledged in 62 ms at p50 and 150-1,300 ms at p99 of 
 - A new set goes where its best voter is strongest, among nodes of equal load and disk share. That voter is the primary.
 - A primary hands over to a backup with over 1.5 times its power, once in ten minutes at most. One that saturates below 60% of the target rate counts with half its power for an hour, which also restores the relief that the bound on splits had removed.
 - A backlog during an episode of steal splits no group. It impairs the primary, if that answers twice as late as the median one. A handover stalls all bulks for about half a second, so a primary that copes stays.
-- An idle node is impaired if it is among the worst 15% and loses 15%, so the load balancer avoids it. Its relapses no longer lengthen the impairment, which had kept the slots with machines that had recovered.
+- An idle node is impaired if it is among the worst 15% and loses 15%, so the load balancer avoids it. Its relapses no longer lengthen the impairment, which had kept the slots with machines that had recovered. Followers coordinate no bulks, and lack this rule.
+- A voter stays in its set through such an episode. A fifth of the nodes are in one at any time, so replacing them at each rollover would spread a stream over all nodes. Ten rollovers of the simulation used 36 nodes.
 
 ## Simulation
 
@@ -36,6 +37,9 @@ a rollover and sealing, acknowledged in 62 ms at p50 and 150-1,300 ms at p99 of 
 |---|---|---|
 | Twice the load: write primaries; early rollovers after the first minute | 36; 67 | 26; 0 |
 | 60 nodes with 12,500 searches/s: automatic replicas after 2 and 6 minutes | 51, 70 | 46, 52 |
+
+Those figures precede the rule that keeps voters. With it, two seeds of 60 nodes had 63 and 53 replicas after 2 minutes, 84 and 67 after 10, and 85 and 70 after 16. They level off where no copy of a hot stream has 50 searches a second,
+so the test bounds the late growth, and no longer the count at 6 minutes.
 
 The simulation also found an error. When a stream joined a set with an impaired voter, it filled the gap with a node of its former set. The set then shared a node, moved to three cold ones, and its group rolled over.
 

@@ -48,3 +48,6 @@ A model read these changes, and ran nothing. Four tests and one script became we
 | `CatalogLeaseTest` | **Weaker** | Its timed assertion was removed, so a 503 after 10 s passes. It needs an untimed test of `CatalogGate` and `CatalogBarrier` |
 | `FailoverAgentTest` | As strict, with a gap | No case checks that a reachable member that knows a rival prevents the early end of the wait after a boot |
 | `SegmentInputTest`, `LateDamageTest`, `RowVerifierTest`, `FailureDetectorTest`, `OpenSearchDifferentialTest`, `RejectedRequestTest` | As strict | |
+
+`BurstDetectorTest` and the script of bursts-1 have since been restored, and pass with a [handover from the saturated primary](primary-selection.md). The test's primaries now hand over when asked,
+it also tries 4,000 events/s, and a growing stream reaches the limit of five generations.

@@ -44,6 +44,8 @@ A node uses ZGC, `SCHED_IDLE` and short slices. That combination, with the timer
 
 ## Idle priority without starvation
 
+[cold-primaries](cold-primaries.md) later replaced the return to equal priority by a low weight.
+
 An idle thread gets 0.3% of a busy core. Three things can go wrong.
 
 | Risk | Remedy |

@@ -74,5 +74,5 @@ Handovers stay. Two sets make a week 134,000 shards instead of 67,000, the catal
 ## Steal on the fleet
 
 In a run with a mean steal of 10%, `CPU_STEAL` stayed at its limit of a third in all three regions, beginning with samples from the nodes' start, and with about 50 changes in 12 minutes. A third of the coordinators failed the load balancer's check,
-and write primaries with 22%, 29% and 36% steal kept their roles, because no room was left. Nodes that take no writes as primaries now get only an eighth. That has not run on a fleet. Samples from a node's start still count, and
-a follower's primaries fall under the eighth.
+and write primaries with 22%, 29% and 36% steal kept their roles, because no room was left. Nodes that take no writes as primaries now get only an eighth. [Later samples](primary-selection.md) changed that to a fifth, with an exception for the worst,
+and steal from a node's start no longer counts.

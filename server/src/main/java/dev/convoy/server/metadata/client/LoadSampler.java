@@ -62,14 +62,24 @@ public final class LoadSampler {
               TICK_MILLIS * ticks[7]);
     }
 
-    /** Returns the times since {@code start}, or none if {@code uptime} is too short. */
-    MachineTimes subtract(MachineTimes start, Duration uptime) {
-      return uptime.compareTo(START_DURATION) < 0
-          ? UNKNOWN
-          : new MachineTimes(
-              Math.max(0, totalMillis - start.totalMillis),
-              Math.max(0, runnableMillis - start.runnableMillis),
-              Math.max(0, stolenMillis - start.stolenMillis));
+    MachineTimes subtract(MachineTimes start) {
+      return new MachineTimes(
+          Math.max(0, totalMillis - start.totalMillis),
+          Math.max(0, runnableMillis - start.runnableMillis),
+          Math.max(0, stolenMillis - start.stolenMillis));
+    }
+
+    /** A starting node reports no steal, and so none of the stalls that steal explains either. */
+    void addTo(NodeLoad.Builder load, Duration uptime) {
+      if (uptime.compareTo(START_DURATION) < 0) {
+        long explainedMillis =
+            load.getIntervalMillis() * stolenMillis / Math.max(1, runnableMillis);
+        load.setStalledMillis(Math.max(0, load.getStalledMillis() - explainedMillis));
+      } else {
+        load.setMachineMillis(totalMillis)
+            .setRunnableMillis(runnableMillis)
+            .setStolenMillis(stolenMillis);
+      }
     }
 
     /** Only Linux reports steal time. */
@@ -99,19 +109,16 @@ public final class LoadSampler {
     Totals start = previous;
     Totals end = readTotals();
     previous = end;
-    MachineTimes machine =
-        end.machine.subtract(start.machine, Duration.ofNanos(start.nanos - startNanos));
-    return NodeLoad.newBuilder()
-        .setIntervalMillis(TimeUnit.NANOSECONDS.toMillis(end.nanos - start.nanos))
-        .setCoreCount(NodeExecutors.CORE_COUNT)
-        .setCpuMillis(end.cpuMillis - start.cpuMillis)
-        .setStalledMillis(end.stalledMillis - start.stalledMillis)
-        .setMachineMillis(machine.totalMillis)
-        .setRunnableMillis(machine.runnableMillis)
-        .setStolenMillis(machine.stolenMillis)
-        .setProcessorSpeed(speed.getRunsPerSecond())
-        .setWrites(takeWriteStatistics.get())
-        .build();
+    NodeLoad.Builder load =
+        NodeLoad.newBuilder()
+            .setIntervalMillis(TimeUnit.NANOSECONDS.toMillis(end.nanos - start.nanos))
+            .setCoreCount(NodeExecutors.CORE_COUNT)
+            .setCpuMillis(end.cpuMillis - start.cpuMillis)
+            .setStalledMillis(end.stalledMillis - start.stalledMillis)
+            .setProcessorSpeed(speed.getRunsPerSecond())
+            .setWrites(takeWriteStatistics.get());
+    end.machine.subtract(start.machine).addTo(load, Duration.ofNanos(start.nanos - startNanos));
+    return load.build();
   }
 
   private void measureStall(Async timer) {

@@ -2,6 +2,7 @@ package dev.convoy.server.metadata.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.server.metadata.client.LoadSampler.MachineTimes;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -17,9 +18,17 @@ class LoadSamplerTest {
     MachineTimes start = MachineTimes.parse("cpu  10 0 10 100 0 0 0 5 0 0");
     MachineTimes end = MachineTimes.parse("cpu  40 0 30 190 10 0 0 55 0 0");
 
-    assertThat(end.subtract(start, Duration.ofSeconds(20))).isEqualTo(new MachineTimes(0, 0, 0));
-    assertThat(end.subtract(start, Duration.ofMinutes(1)))
-        .isEqualTo(new MachineTimes(2_000, 1_000, 500));
+    NodeLoad.Builder early = NodeLoad.newBuilder().setIntervalMillis(1_000).setStalledMillis(600);
+    NodeLoad.Builder late = early.clone();
+    NodeLoad.Builder expected = early.clone();
+
+    end.subtract(start).addTo(early, Duration.ofSeconds(20));
+    end.subtract(start).addTo(late, Duration.ofMinutes(1));
+
+    assertThat(early.build()).isEqualTo(expected.clone().setStalledMillis(100).build());
+    assertThat(late.build())
+        .isEqualTo(
+            expected.setMachineMillis(2_000).setRunnableMillis(1_000).setStolenMillis(500).build());
   }
 
   @ParameterizedTest
