@@ -1,0 +1,33 @@
+# Review of the checks that changed with the deletion of the levels below 3
+
+A model tester that wrote none of these changes read every modified or deleted test, script, simulator checker, mutant and documented promise from ade1dda2 to HEADHASH. It ran no mutant.
+
+## Deleted with the code below level 3
+
+| Check | Verdict |
+|---|---|
+| Scripts of diskcheck-4, journal-16, answers-2, election-5, recheck-4, residual-7 and runbook-1; `RejectedRequestDuringUpgradeTest` | Each needs a node of 0.1.0 or 0.2.0 beside a new one, or a return to it. That is now refused, which `UpgradeWithStop.upgradedNodeDoesNotJoinOldOnes` tests |
+| `RollingUpgradeFromFirstReleaseTest`, `RollingUpgradeFromSecondReleaseTest` | Replaced by `UpgradeWithStop`, with the same data and unmerged tail |
+| Cases of `DynamicFieldTest`, `DateFormatTest`, `GenerationIndependenceTest`, `CatalogFollowingTest`, `BulkWriteTest`, `CoordinatorStateTest`, `ForwardedWriteTest`, `DeleteByQueryTest`, `ShardSetTest`, `TailImportTest`, `DamageDirectoryTest`, `PositionMarkerTest`; `CatalogChangeChecker` | Only the deleted branch is no longer tested |
+| `DeleteByIndexQueryTest` | All 13 queries moved to `IndexAliasesTest` |
+| `MetadataSizeTest`, `MergedRoutingTest`, `TombstoneScopeTest` | As strict. They build the old data by hand, and still read or migrate it |
+| The script of residual-9 | Shows the same limit on a node of 0.3.0 |
+| The simulator's `UPGRADE` fault | **Weaker.** It goes from level 3 to 4, so no seed runs `CatalogMigration` or merges records of levels 1 and 2, and that code still exists. [upgrades.md](upgrades.md) says so |
+| `InitialLevelRestoreTest` | **Slightly weaker.** After `accept_loss` it asserts that the restore is accepted, and no longer that the index is complete. The boot check now reveals the restore, since the rule on epoch records is gone |
+| `StoreMaintenanceTest` | The expected damage report is that of level 3. **Slightly weaker:** "deletes nothing" now uses term 1, because a later term's primary collects garbage |
+
+## Other changes
+
+| Check | Verdict |
+|---|---|
+| `DocumentChecker.keepUnorderedCopies`, `DocumentCheckerTest` | Stricter: the exemption is gone, and so is its sentence in tail-recovery.md |
+| `DocumentChecker`, external versions | The two new exemptions apply only to writes that the workload did not make before. **Slightly weaker:** an id with both kinds of put, which is now half of the topic's keys, has no check of its conflict entries |
+| `UndeleteChecker`, `SNAPSHOTS_ARE_COMPLETE` | **Slightly weaker,** with cause: a write that an earlier epoch committed but never acknowledged may be missing. undelete.md promises only acknowledged writes |
+| `ConvergenceChecker.listSharedShards` | Skips the copies that a snapshot needs. `UndeleteChecker.findUnfinishedWork` still fails a snapshot that stays in progress. Nothing checks that the copies of a local snapshot regain their number |
+| `FreezeChecker`, `Operator`, `check_linearizability.py`, `clients.py`, the script of bursts-1 | Stricter |
+| `MergeMutationTest`, `UndeleteMutationTest` | The same mutants in the new source text, and one more |
+| `ReadCoordinatorTest.reportsCorruptCopyAndReadsAnother` | **Slightly weaker,** with cause: one more report of the corruption is allowed per hedge |
+| `CatalogMergeTest`, `RetainedDeletionsOnFollowerTest`, `RestoresTest` | Follow copies that now stay longer. As strict |
+| `CommitVerifierTest`, `SealedSegmentTest`, `RecordPackerTest`, `SegmentInputTest`, `RandomSearches`, `BurstDetectorTest`, `WriteQueueTest` | Stricter |
+| `IdleWatchTest`, `ThreadPrioritiesTest`, `TermDirectoryTest`, `FrozenGenerationTest`, `RollingUpgradeTest`, `Transcript` and the other fixtures | As strict, for the new behaviour or signature |
+| Documented promises | None is weaker, except that a rolling upgrade from 0.1.0 or 0.2.0 is now refused, and that `collapse` with `search_after` refuses a substitute for `missing` |
