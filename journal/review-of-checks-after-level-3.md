@@ -1,16 +1,17 @@
 # Review of the checks that changed with the deletion of the levels below 3
 
-A model tester that wrote none of these changes read every modified or deleted test, script, simulator checker, mutant and documented promise from ade1dda2 to HEADHASH. It ran no mutant.
+A model tester that wrote none of these changes read every modified or deleted test, script, simulator checker, mutant and documented promise from ade1dda2 to 4306153c. It ran no mutant.
 
 ## Deleted with the code below level 3
 
 | Check | Verdict |
 |---|---|
-| Scripts of diskcheck-4, journal-16, answers-2, election-5, recheck-4, residual-7 and runbook-1; `RejectedRequestDuringUpgradeTest` | Each needs a node of 0.1.0 or 0.2.0 beside a new one, or a return to it. That is now refused, which `UpgradeWithStop.upgradedNodeDoesNotJoinOldOnes` tests |
+| Scripts of diskcheck-4, journal-16, answers-2, election-5, recheck-4 and residual-7; `RejectedRequestDuringUpgradeTest` | Each needs a node of 0.1.0 or 0.2.0 beside a new one, or a return to it. That is now refused, which `UpgradeWithStop.upgradedNodeDoesNotJoinOldOnes` tests |
+| The script of runbook-1 | **Was weaker.** Its rule, that a dark former leader holds the level back, still applies from level 3 to 4. The script is back, starts from 0.3.0, and passes |
 | `RollingUpgradeFromFirstReleaseTest`, `RollingUpgradeFromSecondReleaseTest` | Replaced by `UpgradeWithStop`, with the same data and unmerged tail |
 | Cases of `DynamicFieldTest`, `DateFormatTest`, `GenerationIndependenceTest`, `CatalogFollowingTest`, `BulkWriteTest`, `CoordinatorStateTest`, `ForwardedWriteTest`, `DeleteByQueryTest`, `ShardSetTest`, `TailImportTest`, `DamageDirectoryTest`, `PositionMarkerTest`; `CatalogChangeChecker` | Only the deleted branch is no longer tested |
 | `DeleteByIndexQueryTest` | All 13 queries moved to `IndexAliasesTest` |
-| `MetadataSizeTest`, `MergedRoutingTest`, `TombstoneScopeTest` | As strict. They build the old data by hand, and still read or migrate it |
+| `MetadataSizeTest`, `MergedRoutingTest`, `TombstoneScopeTest`, `RetentionTest` | As strict. They build the old data by hand, and still read or migrate it |
 | The script of residual-9 | Shows the same limit on a node of 0.3.0 |
 | The simulator's `UPGRADE` fault | **Weaker.** It goes from level 3 to 4, so no seed runs `CatalogMigration` or merges records of levels 1 and 2, and that code still exists. [upgrades.md](upgrades.md) says so |
 | `InitialLevelRestoreTest` | **Slightly weaker.** After `accept_loss` it asserts that the restore is accepted, and no longer that the index is complete. The boot check now reveals the restore, since the rule on epoch records is gone |
@@ -25,7 +26,7 @@ A model tester that wrote none of these changes read every modified or deleted t
 | `UndeleteChecker`, `SNAPSHOTS_ARE_COMPLETE` | **Slightly weaker,** with cause: a write that an earlier epoch committed but never acknowledged may be missing. undelete.md promises only acknowledged writes |
 | `ConvergenceChecker.listSharedShards` | Skips the copies that a snapshot needs. `UndeleteChecker.findUnfinishedWork` still fails a snapshot that stays in progress. Nothing checks that the copies of a local snapshot regain their number |
 | `FreezeChecker`, `Operator`, `check_linearizability.py`, `clients.py`, the script of bursts-1 | Stricter |
-| `MergeMutationTest`, `UndeleteMutationTest` | The same mutants in the new source text, and one more |
+| `LocalDataMutationTest`, `MergeMutationTest`, `UndeleteMutationTest` | The same mutants in the new source text, and one more |
 | `ReadCoordinatorTest.reportsCorruptCopyAndReadsAnother` | **Slightly weaker,** with cause: one more report of the corruption is allowed per hedge |
 | `CatalogMergeTest`, `RetainedDeletionsOnFollowerTest`, `RestoresTest` | Follow copies that now stay longer. As strict |
 | `CommitVerifierTest`, `SealedSegmentTest`, `RecordPackerTest`, `SegmentInputTest`, `RandomSearches`, `BurstDetectorTest`, `WriteQueueTest` | Stricter |

@@ -95,4 +95,4 @@ a migrated follower that did not know its leader's UUID yet forwarded a write wi
 No run lost a write. These runs had a failover group and no restore, since level 1 promised nothing otherwise.
 
 **The cost.** The simulator's upgrade now goes from level 3 to 4, so it no longer produces the data of levels 1 and 2 that merges must still understand. Unit tests, `ReleasedDataTest` and `UpgradeWithStop` cover that data.
-Seven scripts and one system test of mixed clusters were deleted with the code that they tested.
+Six scripts and one system test of mixed clusters were deleted with the code that they tested.

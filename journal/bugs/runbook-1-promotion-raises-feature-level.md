@@ -14,6 +14,4 @@ Status: fixed
 - **Cost.** A member that is gone for good holds the level back until `accept_loss`.
 - **Test.** `UpgradesTest`
 - **034bf420.** Not run, since that needs an upgrade from e5a97df.
-- **Script.** runbook_1_promotion_raises_feature_level.py (deleted)
-
-Since 0.4.0, a node refuses every peer below feature level 3, so this cannot occur, and the fix and its tests are [deleted](../upgrades.md#deleting-the-levels-below-3). `UpgradeWithStop` tests the refusal.
+- **Script.** `system-tests/cases/operator/runbook_1_promotion_raises_feature_level.py`. It starts from 0.3.0, since the rule applies to every rise of the level.
