@@ -8,7 +8,7 @@ keys of that range, and the second gives only those a bucket. `multi_terms` uses
 doubles, a further pass lists the keys that occur; only then does memory grow with the distinct values.
 
 Ordinals over all segments cost a merge of their dictionaries, 200 ms for a million terms that did not fit the cache. So if the first source is an
-ascending keyword, `TermWindow` first narrows the matches to the postings of the next few terms, and widens that window until the page ends inside it.
+ascending keyword, `ValueWindow` first narrows the matches to the postings of the next few terms, and widens that window until the page ends inside it.
 
 Pipelines run on the coordinator, between `selectBuckets` and rendering, so shards and the wire format know nothing of them.
 

@@ -5,6 +5,7 @@ import dev.convoy.index.search.aggregator.BatchKeys;
 import dev.convoy.index.search.aggregator.BucketPlan;
 import dev.convoy.index.search.aggregator.BucketSelection;
 import dev.convoy.index.search.aggregator.ShardContext;
+import dev.convoy.index.search.aggregator.ValueSource;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
@@ -67,7 +68,7 @@ final class CompositeAggregation extends BucketAggregation {
     sources.forEach(source -> source.field.resolve(lookup));
   }
 
-  /** Widens a window of the first source's terms until it contains the page. */
+  /** Widens a window of the first source's values until it contains the page. */
   @Override
   public Aggregator.Factory planShard(ShardContext shard, Map<Object, Aggregator.Factory> siblings)
       throws IOException {
@@ -77,17 +78,15 @@ final class CompositeAggregation extends BucketAggregation {
     if (children.needsScores() || !first.canStartWindow(shard, start)) {
       return super.planShard(shard, siblings);
     }
-    String column = first.field.openValues(shard).field();
-    long termCount = sources.size() == 1 ? size : Math.ceilDiv(size, WINDOW_GROWTH * WINDOW_GROWTH);
-    for (; ; termCount *= WINDOW_GROWTH) {
-      TermWindow window =
-          TermWindow.open(
-              shard,
-              column,
-              start.isMissingNode() ? null : Options.toText("after", start),
-              termCount);
+    ValueSource values = first.field.openValues(shard);
+    long valueCount =
+        !values.type().isStoredAsTerm()
+            ? (long) WINDOW_GROWTH * size
+            : sources.size() == 1 ? size : Math.ceilDiv(size, WINDOW_GROWTH * WINDOW_GROWTH);
+    for (; ; valueCount *= WINDOW_GROWTH) {
+      ValueWindow window = ValueWindow.open(shard, values, start, valueCount);
       ShardContext matches = window.matches();
-      if (window.lastTerm() == null) {
+      if (window.lastValue() == null) {
         return matches.equals(shard)
             ? super.planShard(shard, siblings)
             : matches.aggregateAhead(planBuckets(matches, children.planShard(matches)));
@@ -96,7 +95,7 @@ final class CompositeAggregation extends BucketAggregation {
       long[] pageKeys = listPageKeys(matches, remaining);
       if (pageKeys.length == size
           && first.compareValues(
-                  decodeKey(remaining, pageKeys[size - 1]).getFirst(), window.lastTerm())
+                  decodeKey(remaining, pageKeys[size - 1]).getFirst(), window.lastValue())
               <= 0) {
         return matches.aggregateAhead(
             new BucketPlan(

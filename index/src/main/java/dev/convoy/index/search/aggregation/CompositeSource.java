@@ -65,13 +65,16 @@ final class CompositeSource {
     }
   }
 
-  /** Returns whether ascending terms follow {@code start}, the value in {@code after} if any. */
+  /**
+   * Returns whether a {@link ValueWindow} can follow {@code start}, the value in {@code after} if
+   * any.
+   */
   boolean canStartWindow(ShardContext shard, JsonNode start) {
-    ValueSource values = field.openValues(shard);
-    return values.type() == FieldType.KEYWORD
-        && values.missingTerm() == null
+    return intervals == null
         && !isDescending
-        && (start.isMissingNode() ? missing != OrderedKeys.Missing.FIRST : start.isString());
+        && !field.mayConvertKeys(shard)
+        && (!start.isMissingNode() || missing != OrderedKeys.Missing.FIRST)
+        && ValueWindow.supports(field.openValues(shard), start);
   }
 
   boolean isTimestamp(ShardContext shard) {

@@ -14,6 +14,10 @@ public sealed class ValueQuery extends DeferredQuery permits LongRangeQuery {
     this.predicate = predicate;
   }
 
+  public static ValueQuery createRange(String field, long min, long max) {
+    return new LongRangeQuery(field, min, max);
+  }
+
   public String getField() {
     return field;
   }
