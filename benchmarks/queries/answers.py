@@ -8,8 +8,8 @@ from client import Json
 
 # Both systems estimate the aggregations with these names. Other floats must agree to 1e-6.
 ESTIMATE_TOLERANCES = {"distinct": 0.06, "quantiles": 0.1}
-# Convoy's average field length, unlike OpenSearch's, rounds lengths above 40 tokens.
-SCORE_TOLERANCE = 2e-3
+# Convoy's average field length rounds lengths above 40 tokens, which only the orders have. Other keys must agree to 1e-4.
+LONG_TEXT_SCORE_TOLERANCE = 5e-3
 # These keys depend on generated identifiers or on the number of slices.
 IGNORED_KEYS = ("_id", "_index", "doc_count_error_upper_bound")
 
@@ -42,7 +42,7 @@ def list_sources(response: Json, hit_count: int) -> list[Json]:
 def compare_responses(actual: Json, expected: Json) -> str | None:
     """Hits with equal keys may have any order, and those that tie with the last hit may be different documents."""
     keys = list_sort_keys(expected)
-    tolerance = 1e-4 if any("sort" in hit for hit in expected["hits"]["hits"]) else SCORE_TOLERANCE
+    tolerance = LONG_TEXT_SCORE_TOLERANCE if any("sort" not in hit and "-orders" in hit["_index"] for hit in expected["hits"]["hits"]) else 1e-4
     untied_count = sum(find_difference(key, keys[-1], "", tolerance) is not None for key in keys)
     return (find_difference(actual["_shards"]["failed"], 0, "failed shards")
             or find_difference(actual["hits"].get("total"), expected["hits"].get("total"), "total")

@@ -5,7 +5,9 @@ import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
+import dev.convoy.index.search.common.IdleCores;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.Slices;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.model.ByteWriter;
@@ -26,7 +28,10 @@ public final class CardinalityAggregator implements Aggregator {
   private static final int MAX_BITS_PER_MATCH = 64;
 
   /** Up to this many terms per match, all terms of a segment are hashed for the cache. */
-  private static final int MAX_TERMS_PER_MATCH = 4;
+  private static final int MAX_TERMS_PER_MATCH = 8;
+
+  /** Reading one term of a sealed segment decodes a larger block. */
+  private static final int MAX_SEALED_TERMS_PER_MATCH = 96;
 
   /** Up to this many samples, their capacity bounds the heap. */
   private static final int MAX_BOUNDED_COUNT = 64;
@@ -94,23 +99,40 @@ public final class CardinalityAggregator implements Aggregator {
           key == null ? null : budget.getCache().findValue(shard.getSnapshot(), key, long[].class);
       int termCount = column.terms().getStatistics().termCount();
       long byteCount = (long) Long.BYTES * termCount;
-      if (hashes != null
-          || termCount / (key == null ? 1 : MAX_TERMS_PER_MATCH) > matches.getCount()
-          || byteCount > budget.getLimitBytes() / Long.SIZE) {
+      if (hashes != null) {
         return hashes;
       }
-      budget.reserveBytes(byteCount);
-      hashes = new long[termCount];
-      LongUnaryOperator hasher = openHasher(matches.getLeaf());
-      for (int id = 0; id < termCount; id++) {
-        if (id % (4 * ColumnValues.BATCH_SIZE) == 0) {
-          budget.checkDeadline();
-        }
-        hashes[id] = hasher.applyAsLong(id);
+      int maxTermsPerMatch =
+          key == null || byteCount > budget.getCache().getMaxEntryBytes()
+              ? 1
+              : ColumnValues.isSealed(matches.getLeaf().reader())
+                  ? MAX_SEALED_TERMS_PER_MATCH
+                  : MAX_TERMS_PER_MATCH;
+      if (termCount / maxTermsPerMatch > matches.getCount()
+          || byteCount > budget.getLimitBytes() / Byte.SIZE) {
+        return null;
       }
+      budget.reserveBytes(byteCount);
+      hashes = computeHashes(matches.getLeaf(), termCount, budget);
       if (key != null) {
         budget.getCache().putValue(shard.getSnapshot(), key, hashes, byteCount);
       }
+      return hashes;
+    }
+
+    private long[] computeHashes(LeafReaderContext leaf, int termCount, SearchBudget budget) {
+      long[] hashes = new long[termCount];
+      int partSize = 4 * ColumnValues.BATCH_SIZE;
+      Slices.runLoop(
+          Math.ceilDiv(termCount, partSize),
+          ColumnValues.isTail(leaf.reader()) ? IdleCores.NONE : budget.getIdleCores(),
+          part -> {
+            budget.checkDeadline();
+            LongUnaryOperator hasher = openHasher(leaf);
+            for (int id = part * partSize; id < Math.min(termCount, (part + 1L) * partSize); id++) {
+              hashes[id] = hasher.applyAsLong(id);
+            }
+          });
       return hashes;
     }
 

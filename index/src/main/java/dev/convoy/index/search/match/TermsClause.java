@@ -1,12 +1,10 @@
 package dev.convoy.index.search.match;
 
 import dev.convoy.index.engine.column.Column;
-import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
-import dev.convoy.index.engine.segment.SealedSegment;
 import dev.convoy.index.search.common.ColumnValues;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -132,8 +130,7 @@ final class TermsClause implements SegmentClause {
     }
     long matchCount = Math.max(1, estimateMatchCount(Long.MAX_VALUE));
     double scannedShare = Math.min(1, (double) range.neededMatchCount() / (double) matchCount);
-    boolean isSealed =
-        ((ColumnLeafReader) range.leaf().reader()).getColumns() instanceof SealedSegment;
+    boolean isSealed = ColumnValues.isSealed(range.leaf().reader());
     double listingCost =
         (isSealed ? SEALED_COST_PER_TERM : COST_PER_TERM)
                 * (ids.listed() == null ? 1.0 : ids.count())
