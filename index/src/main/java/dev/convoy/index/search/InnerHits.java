@@ -5,6 +5,7 @@ import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.hit.CollapseField;
 import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitRequest;
 import dev.convoy.index.search.hit.TopHits;
@@ -39,23 +40,26 @@ public final class InnerHits {
     ObjectNode body = Json.MAPPER.createObjectNode().put("size", 0).put("track_total_hits", false);
     ObjectNode groups = body.putObject("aggs").putObject(GROUPS);
     groups.set("aggs", parseDefinitions(request.body().path("collapse"), field));
-    ArrayNode filters = groups.putObject("filters").putArray("filters");
+    ArrayNode listed = groups.putObject("_collapse_groups").put("field", field).putArray("groups");
+    // The query selects a superset, as it matches any value of an array and parses each key by
+    // type.
     ArrayNode keys = Json.MAPPER.createArrayNode();
     ObjectNode bool = body.putObject("query").putObject("bool");
     ArrayNode anyGroup = bool.putArray("filter").addObject().putObject("bool").putArray("should");
     anyGroup.addObject().putObject("terms").set(field, keys);
     for (Hit hit : collapsed.hits().stream().skip(page.from()).toList()) {
-      ObjectNode filter = filters.addObject();
-      if (hit.collapseKey() == null) {
-        filter.putObject("bool").putObject("must_not").putObject("exists").put("field", field);
-        anyGroup.add(filter);
+      String group = CollapseField.formatGroup(hit.collapseKey());
+      listed.add(group);
+      if (group == null) {
+        anyGroup
+            .addObject()
+            .putObject("bool")
+            .putObject("must_not")
+            .putObject("exists")
+            .put("field", field);
       } else {
-        filter.putObject("term").put(field, hit.collapseKey().toString());
-        keys.add(hit.collapseKey().toString());
+        keys.add(group);
       }
-    }
-    if (filters.isEmpty()) {
-      filters.addObject().putObject("match_none");
     }
     JsonNode query = Objects.requireNonNullElse(request.findPostFilterSearch(), request).query();
     if (query.isMissingNode()) {

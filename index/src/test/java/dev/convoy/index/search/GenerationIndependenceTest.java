@@ -391,4 +391,39 @@ final class GenerationIndependenceTest {
           .containsExactly("2");
     }
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "keyword | ['a','b'] | keyword | 'b' | 'a' | [[0, 2], [1]]",
+        "long | [9,3] | long | 9 | 3 | [[0, 2], [1]]",
+        "double | 7 | keyword | '7' | '07' | [[0, 1], [2]]",
+        "float | 1.1 | double | 1.1 | null | [[0], [1], [2]]",
+        "float | 1.1 | keyword | 'a' | '1.1' | [[0, 2], [1]]",
+        "absent | null | long | null | 3 | [[0, 1], [2]]"
+      })
+  void innerHitsAreTheDocumentsOfTheGroup(
+      String oldType, String oldValue, String newType, String second, String third, String expected)
+      throws IOException {
+    List<SearchableShard> generations = List.of(openShard(oldType), openShard(newType));
+    writeDocument(generations.get(0), 0, oldValue);
+    writeDocument(generations.get(1), 1, second);
+    writeDocument(generations.get(1), 2, third);
+
+    JsonNode response =
+        SearchableShard.searchNodes(
+            List.of(generations),
+            "{'sort':'n','collapse':{'field':'v','inner_hits':{'sort':'n'}}}");
+
+    assertThat(
+            response
+                .at("/hits/hits")
+                .valueStream()
+                .map(hit -> hit.at("/inner_hits/v/hits/hits").findValuesAsString("_id"))
+                .toList()
+                .toString())
+        .isEqualTo(expected);
+  }
 }

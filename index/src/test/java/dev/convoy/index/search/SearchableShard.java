@@ -98,20 +98,47 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
   static JsonNode searchNodes(Collection<List<SearchableShard>> nodes, String body)
       throws IOException {
     SearchRequest request =
-        FieldResolver.resolveFields(
-            SearchRequest.parse(Json.MAPPER.readTree(InMemoryShard.toJson(body)), NOW_MILLIS, null),
-            nodes.stream()
-                .flatMap(List::stream)
-                .map(SearchableShard::index)
-                .sorted(Comparator.comparing(IndexInfo::getName))
-                .toList());
+        resolveRequest(
+            nodes,
+            SearchRequest.parse(
+                Json.MAPPER.readTree(InMemoryShard.toJson(body)), NOW_MILLIS, null));
     try (SearchBudget budget = createBudget()) {
-      List<PartialResult> results = new ArrayList<>();
-      for (List<SearchableShard> shards : nodes) {
-        results.add(searchNode(shards, request, budget));
+      PartialResult result = mergeNodes(nodes, request, budget);
+      if (!InnerHits.areRequested(request)) {
+        return renderResult(request, result, budget);
       }
-      return renderResult(request, PartialResult.merge(request, results), budget);
+      SearchRequest groups = resolveRequest(nodes, InnerHits.createSearch(request, result.hits()));
+      var output = new JsonOutput(1);
+      output.getGenerator().writeStartObject();
+      result.renderHits(
+          output,
+          request,
+          false,
+          InnerHits.openRenderer(groups, mergeNodes(nodes, groups, budget), budget, output));
+      output.getGenerator().writeEndObject();
+      return Json.MAPPER.readTree(output.finish().toByteArray());
     }
+  }
+
+  private static SearchRequest resolveRequest(
+      Collection<List<SearchableShard>> nodes, SearchRequest request) {
+    return FieldResolver.resolveFields(
+        request,
+        nodes.stream()
+            .flatMap(List::stream)
+            .map(SearchableShard::index)
+            .sorted(Comparator.comparing(IndexInfo::getName))
+            .toList());
+  }
+
+  private static PartialResult mergeNodes(
+      Collection<List<SearchableShard>> nodes, SearchRequest request, SearchBudget budget)
+      throws IOException {
+    List<PartialResult> results = new ArrayList<>();
+    for (List<SearchableShard> shards : nodes) {
+      results.add(searchNode(shards, request, budget));
+    }
+    return PartialResult.merge(request, results);
   }
 
   static JsonNode renderResult(SearchRequest request, PartialResult result, SearchBudget budget) {

@@ -243,6 +243,7 @@ public final class Aggregations {
       case "range", "date_range" -> new RangeAggregation(type, body, children, nowMillis);
       case "filter", "missing" -> new FilterAggregation(type, body, children, nowMillis);
       case "filters" -> new FiltersAggregation(body, children, nowMillis);
+      case "_collapse_groups" -> new GroupsAggregation(type, body, children);
       case "multi_terms" -> new MultiTermsAggregation(body, children, nowMillis);
       case "composite" -> new CompositeAggregation(body, children, nowMillis);
       case "geohash_grid", "geotile_grid" ->

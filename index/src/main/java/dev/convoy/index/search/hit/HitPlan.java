@@ -10,9 +10,6 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.DocumentBatch;
 import dev.convoy.index.search.common.FieldLookup;
-import dev.convoy.index.search.common.Fields;
-import dev.convoy.index.search.common.KeywordReader;
-import dev.convoy.index.search.common.KeywordText;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ValueParser;
@@ -20,7 +17,6 @@ import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.hit.SortSource.ValueReader;
 import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.index.search.query.SnapshotSearcher;
-import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +24,6 @@ import java.util.List;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -40,8 +35,8 @@ public final class HitPlan {
 
   private final HitRequest request;
   private final List<SortSource> sources = new ArrayList<>();
+  private final CollapseField collapse;
   private final @Nullable MappedField collapseField;
-  private final boolean collapsesFloatsAsText;
   private final @Nullable Object[] afterValues;
   private final @Nullable Hit cursor;
   private final boolean isNewestFirst;
@@ -68,9 +63,11 @@ public final class HitPlan {
       afterValues[i] = sources.get(i).parseValue(searchAfter.get(i));
     }
     String collapseName = request.collapseField();
-    collapseField = collapseName == null ? null : resolveCollapseField(lookup, collapseName);
-    KeywordText collapseText = collapseName == null ? null : lookup.findKeywordText(collapseName);
-    collapsesFloatsAsText = collapseText != null && collapseText.type() == FieldType.FLOAT;
+    collapse =
+        collapseName == null
+            ? new CollapseField(null, false)
+            : CollapseField.resolve(lookup, collapseName);
+    collapseField = collapse.field();
     SortKey first = request.sort().getFirst();
     MappedField firstField = lookup.getMapping().findField(first.field());
     isNewestFirst =
@@ -162,41 +159,6 @@ public final class HitPlan {
     return seqNos.longValue();
   }
 
-  private static @Nullable MappedField resolveCollapseField(FieldLookup lookup, String name) {
-    MappedField field = Fields.findDocValuesField(lookup.getMapping(), name);
-    if (field == null) {
-      lookup.reportMismatch(
-          name,
-          ConvoyException.illegalArgument(
-              "no mapping found for [" + name + "] in order to collapse on"));
-      return null;
-    }
-    FieldType type = field.type();
-    if (type != FieldType.KEYWORD && !type.isNumber()) {
-      throw Fields.createTypeError(field, "collapse");
-    }
-    return field;
-  }
-
-  private ValueReader openCollapseReader(LeafReader reader) throws IOException {
-    MappedField field = collapseField;
-    if (field == null) {
-      return _ -> null;
-    }
-    if (field.type() == FieldType.KEYWORD) {
-      KeywordReader keywords = KeywordReader.open(reader, field.columnName());
-      return doc -> keywords == null ? field.findConstant() : keywords.readExtreme(doc, false);
-    }
-    SortedNumericDocValues numbers = DocValues.getSortedNumeric(reader, field.columnName());
-    return doc -> {
-      Object key =
-          numbers.advanceExact(doc) ? Values.decode(field.type(), numbers.nextValue()) : null;
-      return collapsesFloatsAsText && key instanceof Float number
-          ? KeywordText.widenByDecimal(number)
-          : key;
-    };
-  }
-
   /** Which comparison kept a document out of a queue. */
   enum Outcome {
     AFTER_FIRST_KEY,
@@ -215,7 +177,7 @@ public final class HitPlan {
     private final Scores scores;
     private final SortKey firstKey = request.sort().getFirst();
     private final ValueReader[] sortReaders = new ValueReader[sources.size()];
-    private final ValueReader collapseReader;
+    private final CollapseField.KeyReader collapseReader;
     private final NumericDocValues seqNos;
     private final ColumnSet columns;
     private final LeafReader reader;
@@ -231,7 +193,7 @@ public final class HitPlan {
       for (int i = 0; i < sortReaders.length; i++) {
         sortReaders[i] = sources.get(i).openReader(searcher, reader, scores);
       }
-      collapseReader = openCollapseReader(reader);
+      collapseReader = collapse.openReader(reader);
       columns = ((ColumnLeafReader) reader).getColumns();
       this.reader = reader;
       this.budget = budget;
@@ -444,7 +406,7 @@ public final class HitPlan {
           seqNo,
           score,
           values,
-          collapseReader.read(doc));
+          collapseReader.readKey(doc));
     }
   }
 }

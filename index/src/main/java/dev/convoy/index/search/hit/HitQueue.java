@@ -5,7 +5,6 @@ import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.index.search.common.Slices;
-import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -209,7 +208,7 @@ public final class HitQueue {
   }
 
   private static @Nullable Object getGroupKey(Hit hit) {
-    return hit.collapseKey() == null ? null : Values.formatKey(hit.collapseKey());
+    return CollapseField.formatGroup(hit.collapseKey());
   }
 
   /** Returns the sequence numbers of the hits in the shard of {@code first}. */
