@@ -104,8 +104,8 @@ public final class HitBounds {
 
   /** Returns false if no document with this or a later value of that column can enter the queue. */
   public boolean mayEnterQueue(long storedValue, HitQueue queue) {
-    return plan.mayEnterQueue(
-        createHit(firstSource.decodeValue(storedValue), seqNos.minimum()), queue);
+    Hit bound = createHit(firstSource.decodeValue(storedValue), seqNos.minimum());
+    return plan.mayEnterQueue(bound, queue) && plan.mayLeadGroup(reader, bound, queue);
   }
 
   /** Returns false if earlier pages have every document with this or an earlier value. */

@@ -1,8 +1,10 @@
 package dev.convoy.index.search.hit;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -21,6 +23,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
@@ -118,6 +122,33 @@ public final class HitPlan {
   public HitBounds openBounds(
       SnapshotSearcher searcher, LeafReader reader, @Nullable Float constantScore) {
     return new HitBounds(this, sources, searcher, reader, constantScore);
+  }
+
+  /**
+   * Returns false if each group of the segment has a hit in {@code queue} whose first key precedes
+   * that of {@code bound}. With fewer groups than its size, the queue never has a threshold.
+   */
+  boolean mayLeadGroup(LeafReader reader, Hit bound, HitQueue queue) {
+    Column column =
+        collapseField == null || collapseField.type() != FieldType.KEYWORD
+            ? null
+            : ColumnValues.findColumn(reader, collapseField.columnName());
+    InvertedIndex terms = column == null ? null : column.terms();
+    if (column == null
+        || terms == null
+        || terms.getStatistics().termCount() > request.getWindowSize()) {
+      return true;
+    }
+    Predicate<@Nullable String> mayLead =
+        group -> {
+          Hit hit = queue.findGroupHit(group);
+          return hit == null
+              || request.sort().getFirst().compare(bound.sortValues()[0], hit.sortValues()[0]) <= 0;
+        };
+    InvertedIndex.TermReader termReader = terms.openTermReader();
+    return (column.documents().documentCount() < reader.maxDoc() && mayLead.test(null))
+        || IntStream.range(0, terms.getStatistics().termCount())
+            .anyMatch(id -> mayLead.test(Values.decodeUtf8(termReader.readTerm(id))));
   }
 
   /** Returns false if no hit from {@code bound} on can enter {@code queue}. */
@@ -356,7 +387,7 @@ public final class HitPlan {
       if (order == 0 && threshold != null && compareSecondKeys(hit, threshold) > 0) {
         return Outcome.AFTER_SECOND_KEY;
       }
-      Hit groupHit = collapseField == null ? null : queue.findGroupHit(hit);
+      Hit groupHit = collapseField == null ? null : queue.findGroupHit(hit.collapseKey());
       if (groupHit != null && firstKey.compare(firstValue, groupHit.sortValues()[0]) > 0) {
         return Outcome.AFTER_GROUP;
       }

@@ -59,9 +59,9 @@ public final class HitQueue {
     return addedCount;
   }
 
-  /** Returns the queued hit with the collapse key of {@code hit}. */
-  @Nullable Hit findGroupHit(Hit hit) {
-    return hitsByCollapseKey.get(getGroupKey(hit));
+  /** Returns the queued hit with {@code collapseKey}. */
+  @Nullable Hit findGroupHit(@Nullable Object collapseKey) {
+    return hitsByCollapseKey.get(CollapseField.formatGroup(collapseKey));
   }
 
   public void add(Hit hit) {
