@@ -102,6 +102,7 @@ The [manual](../README.md#manual) describes today's.
 | [deterministic-results](deterministic-results.md) | Results that depend on the checkpoint alone |
 | [read-coordination](read-coordination.md) | Choosing copies, and surviving slow ones |
 | [block-engine](block-engine.md) | Bit sets, flat aggregations, slices and the result cache |
+| [fresh-shapes](fresh-shapes.md) | Speed on query shapes that nobody tuned |
 | [search-scheduling](search-scheduling.md) | Cheap searches beside expensive ones |
 | [field-resolution](field-resolution.md) | Generations with different mappings |
 | [term-directory](term-directory.md) | Finding the shards that hold a value |

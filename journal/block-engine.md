@@ -90,20 +90,7 @@ literals, so I did not build it. The JSON is still compiled to Lucene's queries 
 [Query shapes](../docs/performance.md#query-shapes) has the ratios. They include the new column formats and value indexes, and the engine before was not measured on these 73 shapes.
 By itself, the result cache took a timeline by type from 6.0 to 3.1 ms, and hourly percentiles from 2.1 to 0.83 ms. The gain of slices was not measured by itself.
 
-Still slower than OpenSearch, in ms with caches off:
-
-| State | Shape | Convoy | OpenSearch |
-|---|---|---|---|
-| Sealed | Distinct sessions: ordinals of more than 18 bits are derived, not stored | 198 | 74 |
-| Sorted | Collapse | 65 | 2.9 |
-| Sorted | Exact words | 31 | 17 |
-| Sorted | Filtered query string | 17.9 | 11.1 |
-| Sorted | Local days | 8.5 | 1.5 |
-| Sorted | Distance | 7.2 | 4.1 |
-| Sorted | Match all | 5.4 | 1.2 |
-| Sorted | Status count | 5.2 | 1.4 |
-
-Matching within one large segment is not sliced. A search that races with an erasure can add a cache entry after the cache was cleared; it expires within an hour.
+[Fresh shapes](fresh-shapes.md) has the later changes, and the shapes that are still slower than OpenSearch.
 
 ## What failed
 

@@ -19,7 +19,7 @@ Pipelines run on the coordinator, between `selectBuckets` and rendering, so shar
   It refused `return`, `2L` and `Math.round`, and took a condition as a number. Translating those needs a typed parser, which is most of `BucketScript`.
   A warm compilation took 82 us of CPU against 7 us, on every node of every request, and the five jars have 1.1 MB.
 
-**Cost.** With another first source, every page scans its column twice.
+**Cost.** Integers and addresses have since got [a window](fresh-shapes.md) too. Without one, every page scans its first column twice. The table predates that change.
 
 **Measured** through the REST API on one shard with 2 million events of a million shipments, on four shared cores, without the request cache. Times are the best of 4 to 25, in ms.
 
