@@ -19,6 +19,18 @@ A copy that is promoted or newly searched must meet the latency limits within 30
 
 No search can read a segment without columns: a view is not created while the shard has one, and the segment throws if it is asked for a column.
 
+## A promotion, measured
+
+`benchmarks/faults/measure_column_build.py` fills two shards with 3.9 million events each, kills their primary, and offers bulks and lookups to the other two nodes. They shared four cores with other work.
+
+| One run each | Limits met from | Before that |
+|---|---|---|
+| Searches wait under the lock of merges | 20 s | Searches waited up to 27 s, or failed |
+| Searches wait only for the columns | 30 s | Most searches of the first 20 s failed. Bulks met their limit after 5 s |
+
+No answer was wrong. The goal holds without a margin. The second lock was meant to shorten the wait, and these runs show no gain; the machine's load differed between them.
+Building columns field by field, as searches ask for them, would answer a lookup sooner, and was not built.
+
 ## What the bounds cost
 
 Calculated for 400 streams by Zipf at 300,000 events/s: the bound per copy lets backups omit half of the events, and the bound per node two thirds of that half on 200 nodes.

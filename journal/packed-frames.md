@@ -82,8 +82,29 @@ and pays about 1 B per event (calculated). `FramePackingTest` shows that each bl
 A session joins when a peer with 90% of the same shards begins a model. It leaves when it has missed a block, or when the other's blocks cost more than they save, as while it
 catches up. Restricted followers get no packed frames, and so never see another's records.
 
-Packing and unpacking themselves have a flat profile: 2.6 and 1.4 us per event. Finding the variables takes a third of packing, the symbols and their coder two fifths, and the
-cache misses of the referenced document a sixth. The floor of 3.5 us for all eight passes would need fewer symbols than 55 per event, and so another format.
+## Fewer symbols
+
+The first format's profile was flat: finding the variables took a third of packing, the symbols and their coder two fifths, and the cache misses of the referenced document a sixth.
+Each event is unpacked six times, which took 6.3 us per event in one follower. Only fewer symbols than its 55 per event could approach the floor of 3.5 us for all eight passes.
+
+The second format has about 25. It remembers for each shard where a variable's value last came from, instead of coding that with every event, and updates a referenced row in place.
+
+| `PackingBenchmark`, one run on a busy Intel machine | B per event | Pack, us | Unpack, us |
+|---|---|---|---|
+| Freight, 33 shards | 21.7 to 20.6 | 3.47 to 2.39 | 1.71 to 0.90 |
+| 133 shards | 22.5 to 21.5 | 2.96 to 2.77 | 1.50 to 1.05 |
+| 1,000 events/s | 33.3 to 32.9 | 5.37 to 4.23 | 2.20 to 2.25 |
+| Random UUIDs | 40.6 to 39.4 | 2.89 to 2.32 | 1.50 to 0.96 |
+| HTTP logs | 35.0 to 34.1 | 3.65 to 2.48 | 1.50 to 0.79 |
+| 2 KB of text | 448.6 to 447.7 | Unchanged | Unchanged |
+
+In a cluster, unpacking went from 2.0 to 1.06 us per event and copy. By the prices above, one bit per event is worth 1.3 us, which rules out most faster codings.
+
+| Rejected | Reason |
+|---|---|
+| Huffman codes | At least one bit for each symbol, and most symbols carry less |
+| The value's origin as a part of each symbol | About 5 bits per event |
+| Keeping the first format for rolling upgrades | A second coder. Frames travel unpacked during the upgrade instead, for about 80 B per event |
 
 ## Wrong guesses
 

@@ -35,6 +35,11 @@ an hour, and which the page pool does not serve. That may be why a search did no
 | [Id checks](id-checks.md) | A profile gave 9 us per id and generation to the term directory, and 1.1 us to the lookup that replaces it |
 | A copy's role and voters are cached | Not measured by itself. A profile gave their lookups 2.5 us per event in two regions |
 | Merges count tokens from the postings' lengths | Not measured by itself. It saves one of two passes over the postings of text |
+| [Packing with fewer symbols](packed-frames.md#fewer-symbols) | 2.0 to 1.06 us per event for each of six copies, and up to 1.1 us for each packing |
+| Digits parsed eight at a time, one check for ASCII, and hints for templates | Validating and encoding an event: 4.15 to 3.3 us, and 5.5 to 3.65 for logs. The bytes are the same |
+| Unsearched backups apply their records at the tick | The leader's workers took 16.8 against 18.9 us per event at 80 bulks a second, with 517 against 941 wake-ups (one run each). No gain at 8 bulks a second (two runs each) |
+| [A cheaper term directory](term-directory.md#the-cost-of-building) | 460 to 375 ns per posting |
+| Searches of sealed segments stay on the I/O thread until a block is missing from the page cache | One node, one concurrent pair: the HTTP and search threads took 497 against 609 us per search, with a third of the wake-ups. Before, such a search started over on a search thread |
 
 ## What stands in the way
 
@@ -56,15 +61,42 @@ Profiles with async-profiler: two regions of three nodes on four EPYC cores, 400
 No method has more than 4% of the samples, apart from the kernel's task switch with 7%. With 400 streams a record has about four events, and each copy handles it
 several times, with cold caches each time: indexing takes 2.2 us per event on a follower's copy and 1.3 us in a flush's single pass. Larger records, or fewer wake-ups per record, would gain more than any loop.
 
+A later run on 32 cores had two sealed generations before the load, and took 211 us per event. These are its threads during 30 s of the load. The floor of the whole job is 30 us.
+
+| us per event | Leader | Both followers |
+|---|---|---|
+| HTTP and search threads | 5.2 | 60.6 |
+| Workers: validation, apply, indexing | 8.9 | 6.6 |
+| Replication loop, with unpacking | 5.9 | 9.1 |
+| Packer | 3.8 | |
+| Transport and log | 8.8 | 2.5 |
+| Flush and merge | 1.6 | 5.0 |
+| Compilers and collector | 1.0 | 10.2 |
+
+Searches are thus nearly half of the load. Their profile is flat too: a third is matching, and HTTP, compiling the query, indexing the tail and fetching each take about a tenth or less.
+The flush, the term directory and the seal after the load add 66 us without their fixed cost.
+
+## Other workloads
+
+| Workload | Finding |
+|---|---|
+| TLS with client ids | 1.34 times the reference, against a goal of 1.3. In one region, the ids' lookups, checks, encoding and second round take 7 us per event, and no single step stands out |
+| Bulks of 10 | About 530 us per event in one region at 4,000 events/s. A bulk causes 55 wake-ups: 21 in the log, 10 in the transport, 9 in the replication loop and 7 in workers |
+| 2 KB events | The largest gap. Encoding takes 24 us once; each copy then spends 15 on indexing, 17 on flushing and 12 on merging. The profile is flat, and the cause of the slow acknowledgements was not found |
+
 ## Not built
 
 | Option | Reason |
 |---|---|
 | A term directory from sealed files, once per region | A generation is sealed an hour after its rollover, and lookups and id checks need it indexed before. Of the directory's 1.35 us per event and copy, only the scan and the first sort (0.6) could be shared, less the cost of a download. The rest merges runs, which differ by node |
+| Indexing the tail column by column | About 3 us per event over all copies (calculated). Half of the indexer's 2.5 us resolves terms, which would remain |
+| The replication loop on a transport thread | 2 to 4 us per event (calculated), but a slow step would delay all of that thread's connections |
 | Raw spill files in the term directory | Calculated from that profile: 0.2 us per event and copy |
 | Followers' backups that download merged segments | See [omitted columns](omitted-columns.md#followers-backups-that-download-merged-segments) |
 
 ## Wrong guesses
 
+- The slow searches with TLS looked like a burst of handshakes. The server now computes them off its I/O threads, and the driver opens two at a time, but the next run's first 10 s were no better. Its 16 cores were nearly saturated then.
+- The JVM's default inlining limits did not speed up the indexer: 2.74 against 2.85 us in `EngineBenchmark`, within the noise.
 - Four cores cannot warm up nine JVMs: after two minutes a search still took 2.6 ms. Profiles there must leave out the compiler threads.
 - A forced merge of a stream also reaches its empty write index, which made the backups write columns for the whole next generation. Only a profile of the benchmark showed it.

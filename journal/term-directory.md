@@ -55,6 +55,8 @@ write index must be idle for two minutes. With 400 shards of 10,000 events and a
 event, in one run each on a busy machine. That includes a cheaper merge heap and the throttling, which were not measured alone. Such young data with
 few repeated values takes 15 B per event, because none of its keys is a fingerprint yet.
 
+A cheaper sort of the postings, a reused hasher and fewer allocations later took building from about 460 to 375 ns per posting, which is 2.5 us per event on nine copies (calculated). Merges stayed at 90 ns.
+
 ## Erasure
 
 Stale hashes first left a large run after 24 hours of uptime, which each restart began again. The erasure of a copy now asks whether any run has an

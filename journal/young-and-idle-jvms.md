@@ -35,7 +35,20 @@ cost 55 to 110 us on that virtual machine, whatever it did, so the count of wake
 
 Afterwards such a node still took 27 millicores in four of four samples, because the sampler of a node's load had meanwhile added 50 wake-ups a second and 4.5 millicores.
 
-The probes alone nearly reach the goal. A follower's staleness is the sum of three probe intervals, and counts for idle generations too, so 200 ms for idle sessions would
+These changes followed. The figures are per data node on a busy machine, one run each.
+
+| Change | Gain by itself |
+|---|---|
+| Heartbeats to all controllers leave together, from the I/O thread | 55 to 30 wake-ups a second, and 7.5 to 5.6-6 millicores |
+| The timers of writes run only while a write is pending | 20 wake-ups, 1.5 millicores |
+| A session of frozen copies alone probes every 45 s | All probes of such a session. Frozen copies have no staleness to bound. Not measured by itself |
+| Dropped: the idle ticks of all nodes at the same wall-clock instants | 54 to 51 wake-ups, and no CPU time |
+
+**The goal is missed.** A node with 100 idle write indices in two regions of six nodes went from 38 to about 35 millicores without the compilers, half of it for probes.
+In one region of twelve nodes with 5,050 frozen shards and one write shard, a data node took 17.8 to 19.2 millicores in three samples of 45 s. Compilers were still 3.1 to 3.6 of that,
+heartbeats 4.5 to 5.3, and replication with its transport 4.8 to 5.6. The shards were empty; scrubbing at 8 MiB/s would add 5 to 8 (calculated). 70,000 shards and 200 peers were not measured.
+
+The probes of write indices alone nearly reach the goal. A follower's staleness is the sum of three probe intervals, and counts for idle generations too, so 200 ms for idle sessions would
 spend most of the limit of 1 s. Sending a node's own probe with its answer to the same peer would save a quarter of those messages (calculated).
 
 On 320 nodes with 67,000 shards, each scrape of `/metrics` also checked the policy of every index, for 4 us per event. The check is now repeated only after the indices or policies change.
