@@ -60,6 +60,9 @@ Single runs on four cores of a busy machine, with equal answers.
 The first two rows include the cheaper fetch of rows: the lengths of literals are decoded at once, and skipped rows are counted by shape. A profile had given those 12% and 7% of a scattered fetch.
 The block cache also took the half percent of the heap that [block checksums](cold-hot-segments.md) freed. Neither gain was measured by itself.
 
+With the search engine's changes of the same day, one run on a busy machine gave 4.7 times OpenSearch's speed sealed and 3.4 sorted on the 73 tuned shapes, and 4.0 and 3.0 on 75 others. In sorted files, a time range with
+another clause still gathers a timestamp per candidate, at 10 ns each, and `collapse` into fewer groups than `size` reads every rank.
+
 ## Not built
 
 | Option | Reason |
