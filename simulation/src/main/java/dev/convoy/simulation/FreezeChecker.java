@@ -5,7 +5,7 @@ import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.read.FrozenTimeRanges;
-import java.util.List;
+import java.util.Collections;
 import java.util.stream.Stream;
 
 /** Checks that a region which has frozen an index holds exactly the recorded logs. */
@@ -61,7 +61,8 @@ record FreezeChecker(World world) {
     Invariant.FROZEN_LOGS_STAY.check(
         history.getEnd() <= end,
         () -> "%s has %s, but is frozen at end %d".formatted(copy, history, end));
-    var ranges = new FrozenTimeRanges(List.of(index));
+    var ranges =
+        new FrozenTimeRanges(Collections.singletonList(FrozenTimeRanges.findBounds(index)));
     history
         .streamDocuments()
         .map(record -> record.origins().event())

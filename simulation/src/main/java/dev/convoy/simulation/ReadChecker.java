@@ -11,8 +11,11 @@ import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.MinCheckpoint;
 import dev.convoy.protocol.read.ReadAdmission;
+import dev.convoy.protocol.replication.CopyStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Checks what the real {@link ReadAdmission} lets a node claim against the acknowledged writes. */
@@ -32,9 +35,13 @@ record ReadChecker(World world) {
     if (ReadAdmission.isFailoverUnprocessed(processedState, state, index.getUuid())) {
       return;
     }
-    long stalenessNanos =
-        Freshness.computeStalenessNanos(
-            copy.getStatus().getFreshAtNanos(copy.getAppliedEnd()), admission.nowNanos());
+    long freshAtNanos = copy.getStatus().getFreshAtNanos(copy.getAppliedEnd());
+    // A search of many generations takes the freshness of the copy's group instead.
+    LongSupplier group = copy.getStatus().watchIdleState(new AtomicLong());
+    if (group != null && freshAtNanos != CopyStatus.NEVER) {
+      freshAtNanos = Math.max(freshAtNanos, group.getAsLong());
+    }
+    long stalenessNanos = Freshness.computeStalenessNanos(freshAtNanos, admission.nowNanos());
     // Reads always apply the catalog's bound, but only a failover or a restore should need it.
     Freshness freshness =
         world.catalogs.getPromotionCount() == 0 && !world.exemptions.hasReplacedDisks()

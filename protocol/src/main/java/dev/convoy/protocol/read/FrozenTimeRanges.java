@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the shards that the catalog alone excludes from a time range, so that a search need not ask
@@ -24,27 +25,33 @@ public final class FrozenTimeRanges {
 
   private record Interval(long startMillis, long endMillis, int position) {}
 
-  /** {@code indices} has the index of the shard at each position. */
-  public FrozenTimeRanges(List<IndexInfo> indices) {
+  /** {@code boundsByPosition} has a result of {@link #findBounds} for each shard. */
+  public FrozenTimeRanges(List<long @Nullable []> boundsByPosition) {
     List<Interval> intervals = new ArrayList<>();
-    for (int position = 0; position < indices.size(); position++) {
-      TimeRangeSet ranges = indices.get(position).getTimeRanges();
-      if (!hasFinalRanges(indices.get(position))) {
+    for (int position = 0; position < boundsByPosition.size(); position++) {
+      long[] bounds = boundsByPosition.get(position);
+      if (bounds == null) {
         unfrozenPositions.set(position);
         continue;
       }
-      for (int bound = 0; bound < ranges.getBoundsCount(); bound += 2) {
-        intervals.add(
-            new Interval(
-                ranges.getCenterMillis() + ranges.getBounds(bound),
-                ranges.getCenterMillis() + ranges.getBounds(bound + 1),
-                position));
+      for (int bound = 0; bound < bounds.length; bound += 2) {
+        intervals.add(new Interval(bounds[bound], bounds[bound + 1], position));
       }
     }
     intervals.sort(Comparator.comparingLong(Interval::endMillis).reversed());
     endMillis = intervals.stream().mapToLong(Interval::endMillis).toArray();
     startMillis = intervals.stream().mapToLong(Interval::startMillis).toArray();
     positions = intervals.stream().mapToInt(Interval::position).toArray();
+  }
+
+  /** Returns the start and end of each interval of timestamps, or null unless they are final. */
+  public static long @Nullable [] findBounds(IndexInfo index) {
+    TimeRangeSet ranges = index.getTimeRanges();
+    return hasFinalRanges(index)
+        ? ranges.getBoundsList().stream()
+            .mapToLong(bound -> ranges.getCenterMillis() + bound)
+            .toArray()
+        : null;
   }
 
   /** Returns the positions of the shards that may have a timestamp in the inclusive range. */

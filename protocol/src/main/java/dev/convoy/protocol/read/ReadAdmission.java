@@ -73,10 +73,14 @@ public record ReadAdmission(
    * Returns whether a copy's freshness is void, because readers see state {@code newest} before
    * replication, which is at {@code processed}, has discarded the marks that it outdates.
    */
+  @SuppressWarnings("ReferenceEquality") // States share the table until an index changes.
   public static boolean isFailoverUnprocessed(
       ClusterState processed, ClusterState newest, long indexUuid) {
     if (processed.version() == newest.version()) {
       return false;
+    }
+    if (processed.indexTable() == newest.indexTable()) {
+      return processed.cluster().getEpoch() != newest.cluster().getEpoch();
     }
     IndexInfo before = processed.indices().get(indexUuid);
     IndexInfo after = newest.indices().get(indexUuid);

@@ -15,7 +15,7 @@ final class CopyActivity {
   final Set<ShardCopy> activeCopies = new LinkedHashSet<>();
 
   private final Map<IdleGroup.Key, IdleGroup> groups = new LinkedHashMap<>();
-  private final IdleGroup frozenCopies = new IdleGroup(new IdleGroup.Frozen(), CopyStatus.NEVER);
+  final IdleGroup frozenCopies = new IdleGroup(new IdleGroup.Frozen(), CopyStatus.NEVER);
 
   private final IdleGroup detachedCopies =
       new IdleGroup(new IdleGroup.Detached(), CopyStatus.NEVER);

@@ -33,6 +33,10 @@ public final class CopyStatus {
 
   private long minFreshAtNanos = NEVER;
   private @Nullable IdleGroup idleGroup;
+
+  /** Set while the copy has applied its final log, whether or not it is idle. */
+  private @Nullable IdleGroup frozenGroup;
+
   private @Nullable AtomicLong watcher;
 
   private final Runnable activationListener;
@@ -126,17 +130,18 @@ public final class CopyStatus {
 
   /** Implements {@code IdleWatch.Member} for the conditions that replication knows. */
   public synchronized @Nullable LongSupplier watchIdleState(AtomicLong changeCount) {
-    if (idleGroup == null
+    IdleGroup group = frozenGroup != null ? frozenGroup : idleGroup;
+    if (group == null
         || stale
         || readableEnd == Long.MAX_VALUE
-        || idleGroup.getFreshAtNanos() < minFreshAtNanos) {
+        || group.getFreshAtNanos() < minFreshAtNanos) {
       return null;
     }
     if (!changeCount.equals(watcher)) {
       notifyWatcher();
       watcher = changeCount;
     }
-    return idleGroup.freshness;
+    return group.freshness;
   }
 
   /** Voids the results of {@link #watchIdleState}. Any thread may call it. */
@@ -153,10 +158,18 @@ public final class CopyStatus {
       freshAtNanos = Math.max(freshAtNanos, idleGroup.getFreshAtNanos());
     }
     idleGroup = group;
-    notifyWatcher();
+    if (frozenGroup == null) {
+      notifyWatcher();
+    }
     if (group == null) {
       activationListener.run();
     }
+  }
+
+  /** Elections and subscriptions activate a frozen copy, but change nothing that a reader sees. */
+  synchronized void setFrozenGroup(@Nullable IdleGroup group) {
+    frozenGroup = group;
+    notifyWatcher();
   }
 
   /** Voids every mark dated before {@code nanos}, including those that have yet to arrive. */

@@ -48,6 +48,7 @@ final class ShardCopy {
   private boolean wasRebuilt;
 
   private @Nullable IdleGroup idleGroup;
+  private boolean isInFrozenGroup;
   private boolean hadRecentEvent = true;
   private int eventDepth;
 
@@ -90,6 +91,9 @@ final class ShardCopy {
       eventDepth--;
     }
     if (eventDepth == 0) {
+      if (isInFrozenGroup) {
+        updateFrozenGroup();
+      }
       checkInvariants();
     }
   }
@@ -330,6 +334,7 @@ final class ShardCopy {
       status.recordFreshness(
           primary.findConfirmedAtNanos(nowNanos), log.getCommittedEnd(), host.getAppliedEnd());
     }
+    updateFrozenGroup();
     int reportCount = reports.size();
     role.collectReports(maintenance, reports);
     freeze.collectReports(maintenance, reports);
@@ -375,6 +380,19 @@ final class ShardCopy {
           shardId,
           "role %s contradicts primary [%s], writable %b, with a source %b"
               .formatted(role.getKind(), placement.getPrimary(), writable, hasSource));
+    }
+  }
+
+  /** The copy leaves the group within the event that changes it, so before the group advances. */
+  private void updateFrozenGroup() {
+    boolean isMember =
+        freeze.hasFinalLog()
+            && !isClosed()
+            && !intake.isRebuilding()
+            && host.getAppliedEnd() == log.getEnd();
+    if (isMember != isInFrozenGroup) {
+      isInFrozenGroup = isMember;
+      status.setFrozenGroup(isMember ? node.activity.frozenCopies : null);
     }
   }
 

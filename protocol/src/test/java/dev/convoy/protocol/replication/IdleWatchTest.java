@@ -56,6 +56,20 @@ class IdleWatchTest {
   }
 
   @Test
+  void frozenCopyIsWatchedWhileItIsActiveAndUntilItIsUnfrozen() {
+    CopyStatus status = createIdleCopy(group);
+    status.setFrozenGroup(group);
+    IdleWatch watch = watchCopies(status);
+    status.setIdleGroup(null);
+    assertThat(List.of(watch, watchCopies(status))).allMatch(IdleWatch::isValid);
+
+    status.setFrozenGroup(null);
+
+    assertThat(watch.isValid()).isFalse();
+    assertThat(status.watchIdleState(changeCount)).isNull();
+  }
+
+  @Test
   void watchWithAnotherCounterEndsTheEarlierOne() {
     CopyStatus status = createIdleCopy(group);
     IdleWatch watch = watchCopies(status);

@@ -19,7 +19,7 @@ import dev.convoy.protocol.controller.following.CatalogMirror;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.read.FrozenTimeRanges;
 import java.time.Duration;
-import java.util.List;
+import java.util.Collections;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,11 @@ class FreezesTest {
   void searchReliesOnTheRangesOnlyIfTheBranchThatCreatedTheIndexHasFrozenIt() {
     confirmLogs(east, LOG);
     Supplier<Boolean> isExcluded =
-        () -> new FrozenTimeRanges(List.of(east.getIndex(oldest))).selectShards(5, 5).isEmpty();
+        () ->
+            new FrozenTimeRanges(
+                    Collections.singletonList(FrozenTimeRanges.findBounds(east.getIndex(oldest))))
+                .selectShards(5, 5)
+                .isEmpty();
     assertThat(isExcluded.get()).isTrue();
 
     home.report(home.getShard(oldest), ShardReport.newBuilder().setUnfreeze(UnfreezeReason.WRITE));

@@ -42,6 +42,8 @@ public final class CopySelector {
   private static final int NOT_ALIVE_PENALTY = 32;
   private static final Duration UNAVAILABLE_DURATION = Duration.ofSeconds(5);
 
+  final RetryBudget retryBudget = new RetryBudget();
+
   private final String nodeName;
   private final String zone;
 

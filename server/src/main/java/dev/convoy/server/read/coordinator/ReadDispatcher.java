@@ -44,11 +44,15 @@ public record ReadDispatcher(
   /** If two copies stall, the cluster is probably overloaded. */
   private static final long LATER_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** An overloaded node answers or refuses sooner, so a hedge this late needs no budget. */
+  private static final long UNBUDGETED_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
 
   /** Fails only if the request itself is invalid. */
   <R> CompletableFuture<ReadOutcome<R>> dispatch(
       ClusterState state, NodeRequest<R> request, Preference preference, SearchBudget budget) {
+    selector.retryBudget.recordRead();
     return dispatch(new Attempt(state, preference, budget, Set.of(), Set.of()), request);
   }
 
@@ -147,13 +151,23 @@ public record ReadDispatcher(
     CompletableFuture<ReadOutcome<R>> response =
         remoteReader.read(nodeInfo, request, attempt.budget, tracker);
     CompletableFuture<ReadOutcome<R>> outcome = addFailover(attempt, node, request, response);
-    runWhenStalled(
-        tracker,
-        response,
+    Runnable hedge =
         () -> {
           selector.recordOverdueRequest(node, response);
           hedgeRead(
               attempt.avoidStalledNode(node), request, outcome, System.nanoTime(), delayNanos);
+        };
+    runWhenStalled(
+        tracker,
+        response,
+        () -> {
+          if (delayNanos >= UNBUDGETED_HEDGE_DELAY_NANOS
+              || selector.retryBudget.tryAcquireRetry()) {
+            hedge.run();
+          } else {
+            tracker.postponeStall(System.nanoTime() + UNBUDGETED_HEDGE_DELAY_NANOS);
+            runWhenStalled(tracker, response, hedge);
+          }
         });
     return outcome;
   }
@@ -238,11 +252,17 @@ public record ReadDispatcher(
             outcome -> {
               if (outcome.failures().isEmpty()
                   || attempt.budget.isCancelled()
-                  || SearchBudget.isExhaustion(outcome.failures().getFirst().error())) {
+                  || SearchBudget.isExhaustion(outcome.failures().getFirst().error())
+                  || (isOverload(outcome.failures().getFirst().error())
+                      && !selector.retryBudget.tryAcquireRetry())) {
                 return CompletableFuture.completedFuture(outcome);
               }
               return failOver(attempt, node, request, outcome.attachToSets(request.sets()));
             });
+  }
+
+  private static boolean isOverload(ConvoyException error) {
+    return error.getStatus() == 429;
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> failOver(

@@ -43,10 +43,12 @@ public final class ReadProgress {
     }
 
     void onReport(long nowNanos) {
-      stallDeadlineNanos =
-          Math.max(
-              stallDeadlineNanos,
-              nowNanos + TIMEOUT_INTERVAL_COUNT * computeIntervalNanos(nowNanos - startNanos));
+      postponeStall(
+          nowNanos + TIMEOUT_INTERVAL_COUNT * computeIntervalNanos(nowNanos - startNanos));
+    }
+
+    synchronized void postponeStall(long minDeadlineNanos) {
+      stallDeadlineNanos = Math.max(stallDeadlineNanos, minDeadlineNanos);
     }
   }
 

@@ -44,7 +44,11 @@ public record ReadRoutes(Router router, ReadExecutor executor) {
         patterns,
         Privilege.READ,
         parameters,
-        request -> executor.admitInline(request.body().length, () -> handler.handle(request)));
+        request ->
+            // Planning many streams can take longer than an I/O thread may be held up.
+            request.getParameter("target", "*").contains("*")
+                ? executor.admit(() -> handler.handle(request))
+                : executor.admitInline(request.body().length, () -> handler.handle(request)));
   }
 
   /**

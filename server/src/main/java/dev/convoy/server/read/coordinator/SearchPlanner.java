@@ -10,7 +10,6 @@ import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.read.local.ReadMetrics;
 import dev.convoy.server.read.local.SearchRead;
@@ -114,12 +113,22 @@ public final class SearchPlanner {
 
   private StreamShards getStreamShards(ClusterState state, String name) {
     StreamShards cached = streams.getIfPresent(name);
-    if (cached == null || !changes.isUnchanged(name, cached.stateVersion, state)) {
-      StreamInfo stream = Objects.requireNonNull(state.streams().get(name));
-      metrics.add(ReadMetrics.Counter.RESCANNED_SHARDS, stream.getIndexUuidsCount());
-      cached = new StreamShards(state, stream);
-      streams.put(name, cached);
+    if (cached != null && changes.isUnchanged(name, cached.stateVersion, state)) {
+      return cached;
     }
-    return cached;
+    // Searches of all streams would otherwise each repeat the same work at once.
+    return streams.asMap().compute(name, (_, previous) -> updateStream(state, name, previous));
+  }
+
+  private StreamShards updateStream(
+      ClusterState state, String name, @Nullable StreamShards previous) {
+    if (previous != null && changes.isUnchanged(name, previous.stateVersion, state)) {
+      return previous;
+    }
+    var updated =
+        new StreamShards(
+            state, Objects.requireNonNull(state.streams().get(name)), previous, changes);
+    metrics.add(ReadMetrics.Counter.RESCANNED_SHARDS, updated.readCount);
+    return updated;
   }
 }

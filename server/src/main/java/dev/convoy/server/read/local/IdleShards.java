@@ -15,6 +15,7 @@ import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.rest.IndexLookup;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,12 @@ final class IdleShards {
   private final long epoch;
   private final IdleWatch watch;
 
+  /**
+   * By position, an index with the mapping, limit and flags of that shard's, or null if it is
+   * unknown.
+   */
+  private final @Nullable IndexInfo[] equivalentIndices;
+
   /** The parts of the node that know its copies. */
   record Context(
       ShardService shards, CopyCoverage coverage, StreamChanges changes, ReadMetrics metrics) {}
@@ -49,12 +56,22 @@ final class IdleShards {
   /** Shards for all of which {@code index} can stand. {@code group} is one of the watch. */
   record Part(IndexInfo index, int group, BitSet positions) {}
 
-  private IdleShards(ShardList list, ClusterState state, Context context) {
+  private IdleShards(
+      ShardList list, ClusterState state, Context context, @Nullable IdleShards previous) {
     this.context = context;
     stream = list.findStream(state);
     stateVersion = state.version();
     epoch = state.cluster().getEpoch();
     watch = new IdleWatch(context.changes.getCopyChangeCount(stream));
+    equivalentIndices = new IndexInfo[list.targets.size()];
+    if (previous != null && previous.epoch == epoch && previous.stream.equals(stream)) {
+      for (int position = 0; position < equivalentIndices.length; position++) {
+        long uuid = list.targets.get(position).shardId().indexUuid();
+        if (context.changes.isIndexUnchanged(uuid, previous.stateVersion, state)) {
+          equivalentIndices[position] = previous.equivalentIndices[position];
+        }
+      }
+    }
     Map<List<?>, Part> byMapping = new LinkedHashMap<>();
     Map<List<?>, Part> byFreshness = new LinkedHashMap<>();
     summaries =
@@ -72,7 +89,7 @@ final class IdleShards {
     if (cached == null || !cached.isCurrent(state) || cached.hasNewIdleCopy(set, state)) {
       budget.checkDeadline();
       context.metrics.add(ReadMetrics.Counter.RESCANNED_SHARDS, set.list().targets.size());
-      cached = new IdleShards(set.list(), state, context);
+      cached = new IdleShards(set.list(), state, context, cached);
       set.list().localShards = cached;
     }
     return cached;
@@ -94,21 +111,30 @@ final class IdleShards {
       Map<List<?>, Part> byMapping,
       Map<List<?>, Part> byFreshness) {
     List<@Nullable ShardSummary> idleSummaries = new ArrayList<>(list.targets.size());
+    Map<List<?>, IndexInfo> distinctIndices = new HashMap<>();
     for (ShardTarget target : list.targets) {
       int position = idleSummaries.size();
       ShardId shardId = target.shardId();
       LocalCopy copy = context.shards.findCopy(shardId);
-      IndexInfo index = copy == null ? null : findWatchableIndex(state, shardId);
+      IndexInfo found =
+          copy == null || equivalentIndices[position] != null
+              ? null
+              : findWatchableIndex(state, shardId);
+      if (found != null) {
+        equivalentIndices[position] =
+            distinctIndices.computeIfAbsent(
+                List.of(createMappingKey(found), found.getMayHaveDuplicates()), _ -> found);
+      }
+      IndexInfo index = equivalentIndices[position];
       int group = copy == null || index == null ? IdleWatch.NO_GROUP : watch.addMember(copy);
       ShardSummary summary =
           group == IdleWatch.NO_GROUP ? null : context.coverage.findSummary(shardId);
       idleSummaries.add(summary);
       if (copy != null && index != null && summary != null) {
         positions.set(position);
-        List<?> mappingKey =
-            List.of(index.getMappingJson(), SearchLimits.getMaxResultWindow(index));
         byMapping
-            .computeIfAbsent(mappingKey, _ -> new Part(index, IdleWatch.NO_GROUP, new BitSet()))
+            .computeIfAbsent(
+                createMappingKey(index), _ -> new Part(index, IdleWatch.NO_GROUP, new BitSet()))
             .positions
             .set(position);
         // With a bounded staleness, only the flags of an index matter, and none is incomplete.
@@ -121,6 +147,10 @@ final class IdleShards {
       }
     }
     return idleSummaries;
+  }
+
+  private static List<?> createMappingKey(IndexInfo index) {
+    return List.of(index.getMappingJson(), SearchLimits.getMaxResultWindow(index));
   }
 
   private boolean isCurrent(ClusterState state) {
@@ -141,8 +171,8 @@ final class IdleShards {
       LocalCopy copy =
           context.coverage.findSummary(shardId) == null ? null : context.shards.findCopy(shardId);
       if (copy != null
-          && findWatchableIndex(state, shardId) != null
-          && copy.watchIdleState(context.changes.getCopyChangeCount(stream)) != null) {
+          && copy.watchIdleState(context.changes.getCopyChangeCount(stream)) != null
+          && findWatchableIndex(state, shardId) != null) {
         return true;
       }
     }

@@ -57,6 +57,13 @@ public final class ShardList {
     WireLists.writeList(output, targets, (target, _) -> output.writeShardId(target.shardId()));
   }
 
+  /** Keeps what this node knows of its copies, if {@code previous} has the same shards. */
+  public void inheritLocalShards(ShardList previous) {
+    if (previous.id == id) {
+      localShards = previous.localShards;
+    }
+  }
+
   public ShardSet selectAll() {
     var positions = new BitSet(targets.size());
     positions.set(0, targets.size());

@@ -19,8 +19,10 @@ import org.apache.lucene.internal.hppc.BitMixer;
  */
 public final class StreamChanges implements MetadataService.Listener {
   private static final int SLOT_COUNT = 4_096;
+  private static final int INDEX_SLOT_COUNT = 65_536;
 
   private final AtomicLongArray changeVersions = new AtomicLongArray(SLOT_COUNT);
+  private final AtomicLongArray indexChangeVersions = new AtomicLongArray(INDEX_SLOT_COUNT);
   private final AtomicLong[] copyChangeCounts = new AtomicLong[SLOT_COUNT];
   private volatile ClusterState processedState = ClusterState.EMPTY;
 
@@ -33,10 +35,20 @@ public final class StreamChanges implements MetadataService.Listener {
    * in {@code state} as in the state of {@code version}.
    */
   public boolean isUnchanged(String stream, long version, ClusterState state) {
+    return isUnchanged(changeVersions, getSlot(stream), version, state);
+  }
+
+  /** Like {@link #isUnchanged(String, long, ClusterState)}, for one index. */
+  public boolean isIndexUnchanged(long indexUuid, long version, ClusterState state) {
+    return isUnchanged(indexChangeVersions, getIndexSlot(indexUuid), version, state);
+  }
+
+  private boolean isUnchanged(
+      AtomicLongArray versions, int slot, long version, ClusterState state) {
     // As an early listener, this lacks a state only before its first call or after a failed one.
     return version == state.version()
         || (processedState.version() >= Math.max(version, state.version())
-            && changeVersions.get(getSlot(stream)) <= Math.min(version, state.version()));
+            && versions.get(slot) <= Math.min(version, state.version()));
   }
 
   /** Returns the counter of every {@link IdleWatch} on this node's copies of {@code stream}. */
@@ -60,12 +72,17 @@ public final class StreamChanges implements MetadataService.Listener {
       }
     }
     for (long uuid : uuids) {
+      indexChangeVersions.set(getIndexSlot(uuid), state.version());
       Stream.of(previous, state)
           .flatMap(version -> Stream.ofNullable(version.indices().get(uuid)))
           .forEach(index -> streams.add(index.getStream()));
     }
     streams.forEach(stream -> changeVersions.set(getSlot(stream), state.version()));
     processedState = state;
+  }
+
+  private static int getIndexSlot(long indexUuid) {
+    return BitMixer.mix32(Long.hashCode(indexUuid)) & (INDEX_SLOT_COUNT - 1);
   }
 
   private static int getSlot(String stream) {

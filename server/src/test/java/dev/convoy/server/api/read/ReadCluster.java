@@ -210,13 +210,22 @@ public final class ReadCluster implements AutoCloseable {
   }
 
   public NettyTransport replaceWithSilentNode(String name) throws IOException {
-    var silent = NettyTransport.start(TransportSettings.forLoopback("home", name, name));
-    silent.registerRequestHandler(Action.SEARCH, (_, _) -> new CompletableFuture<>());
+    return replaceNode(name, new CompletableFuture<>());
+  }
+
+  public NettyTransport replaceWithOverloadedNode(String name) throws IOException {
+    return replaceNode(name, CompletableFuture.failedFuture(ConvoyException.overloaded("busy")));
+  }
+
+  private NettyTransport replaceNode(String name, CompletableFuture<byte[]> response)
+      throws IOException {
+    var replacement = NettyTransport.start(TransportSettings.forLoopback("home", name, name));
+    replacement.registerRequestHandler(Action.SEARCH, (_, _) -> response);
     NodeInfo.Builder node = metadata.getState().nodes().get(name).toBuilder();
     metadata.applyDelta(
         MetadataDelta.newBuilder()
-            .addNodes(node.setTransportAddress(silent.getLocalPeer().address())));
-    return silent;
+            .addNodes(node.setTransportAddress(replacement.getLocalPeer().address())));
+    return replacement;
   }
 
   public void activateLatestLevel() {

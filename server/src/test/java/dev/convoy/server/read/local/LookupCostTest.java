@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -156,6 +157,49 @@ class LookupCostTest {
 
     assertThat(search(parameters, LOOKUP).listHitIds()).containsExactly("d7");
     assertThat(countSinceReset(Counter.RESCANNED_SHARDS)).isZero();
+  }
+
+  @Test
+  void changeOfOneGenerationMakesTheCoordinatorReadOnlyThatOne() {
+    for (long uuid = 1; uuid < GENERATION_COUNT; uuid++) {
+      freezeGeneration(uuid, 10_000 * uuid);
+    }
+    search("", RECENT_SEARCH);
+    resetCounts();
+    freezeGeneration(7, 300_000);
+    freezeGeneration(7, 70_000);
+
+    assertThat(search("", RECENT_SEARCH).listHitIds()).containsExactly("d30");
+    assertThat(countSinceReset(Counter.RESCANNED_SHARDS)).isOne();
+  }
+
+  @Test
+  void overloadedNodesGetFewRepeatedReads() throws IOException {
+    int searchCount = 200;
+    try (var _ = cluster.replaceWithOverloadedNode("a");
+        var _ = cluster.replaceWithOverloadedNode("b");
+        var _ = cluster.replaceWithOverloadedNode("c")) {
+      for (int count = 0; count < searchCount; count++) {
+        assertThat(search("", LOOKUP).status()).isEqualTo(429);
+      }
+    }
+    // The budget starts at 20, and gains one for every 20 reads.
+    assertThat(countSinceReset(Counter.FAILOVERS)).isBetween(1L, 20L + searchCount / 20);
+  }
+
+  @Test
+  void silentNodeIsHedgedAfterTheBudgetIsSpent() throws IOException {
+    try (var _ = cluster.replaceWithSilentNode("b")) {
+      List<CompletableFuture<Response>> responses =
+          Stream.generate(
+                  () ->
+                      CompletableFuture.supplyAsync(
+                          () -> search("timeout=10m", LOOKUP), Thread::startVirtualThread))
+              .limit(100)
+              .toList();
+      assertThat(responses)
+          .allSatisfy(response -> assertThat(response.join().listHitIds()).containsExactly("d7"));
+    }
   }
 
   @Test
