@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 /**
  * Both ends of a read on another node. A request is: version, read id, the read, timeout, targets,
  * requirements, whether it may be declined, and sets. A response is a {@link ReadOutcome}, or empty
- * if the node needs the shards of the sets.
+ * if the node needs the shards of the sets, or {@link #REFUSAL}.
  */
 public record RemoteReader(
     Transport transport,
@@ -48,6 +48,9 @@ public record RemoteReader(
   /** A set is some positions of a list, and can fail as a whole. */
   private static final int POSITIONS_VERSION = 4;
 
+  /** The response of an overloaded node. An error would cost both nodes a stack trace. */
+  private static final byte[] REFUSAL = {0};
+
   private static final int INITIAL_BUFFER_BYTES = 1_024;
   private static final int MAX_INLINE_RESPONSE_BYTES = 64 << 10;
 
@@ -57,6 +60,9 @@ public record RemoteReader(
         action,
         (peer, payload) -> {
           ByteReader input = openRequest(action, payload);
+          if (payload[0] == POSITIONS_VERSION && executor.isOverloaded()) {
+            return CompletableFuture.completedFuture(REFUSAL);
+          }
           long receivedNanos = System.nanoTime();
           long readId = payload[0] == VERSION ? RemoteCancellation.NO_ID : input.readVarLong();
           return cancellation.serveRead(
@@ -94,7 +100,7 @@ public record RemoteReader(
     return transport.request(node.getTransportAddress(), action, output.toByteArray(), timeout);
   }
 
-  /** A small response to a read that an I/O thread sent completes on the transport's I/O thread. */
+  /** A small response to a read that an I/O thread sent completes on an I/O thread. */
   <R> CompletableFuture<ReadOutcome<R>> read(
       NodeInfo node, NodeRequest<R> request, SearchBudget budget, ReadProgress.Tracker tracker) {
     boolean isInline = request.read().isShort() && !executor.isSearchThread();
@@ -114,11 +120,14 @@ public record RemoteReader(
             })
         .thenCompose(
             payload ->
-                CompletableFuture.supplyAsync(
-                    () -> ReadOutcome.readFrom(new ByteReader(payload), request),
-                    isInline && payload.length <= MAX_INLINE_RESPONSE_BYTES
-                        ? Runnable::run
-                        : executor));
+                payload.length == REFUSAL.length
+                    ? CompletableFuture.completedFuture(
+                        request.failAllShards(ReadExecutor.createOverloadError(), _ -> false))
+                    : CompletableFuture.supplyAsync(
+                        () -> ReadOutcome.readFrom(new ByteReader(payload), request),
+                        isInline && payload.length <= MAX_INLINE_RESPONSE_BYTES
+                            ? Runnable::run
+                            : executor));
   }
 
   private CompletableFuture<byte[]> sendRead(

@@ -116,9 +116,9 @@ public final class ReadExecutor implements Executor, AutoCloseable {
       int requestBytes, Supplier<CompletableFuture<T>> read) {
     InlineCredit credit = inlineCredit.get();
     long startNanos = System.nanoTime();
-    // An I/O thread has a higher priority than the search threads, and also serves replication.
+    // An I/O thread has a higher priority, and would take the cores from the reads that wait.
     if (requestBytes > MAX_INLINE_REQUEST_BYTES
-        || isBacklogged()
+        || scheduler.hasWaitingTask()
         || startNanos - credit.busyUntilNanos < 0
         || startNanos - credit.stalledUntilNanos < 0) {
       return admit(read);
@@ -142,6 +142,15 @@ public final class ReadExecutor implements Executor, AutoCloseable {
 
   public boolean isBacklogged() {
     return scheduler.hasBacklog(MIN_BACKLOG_TASKS, BACKLOG_DELAY_NANOS);
+  }
+
+  /** Returns whether new reads are refused because too many wait for a thread. */
+  public boolean isOverloaded() {
+    return isOverloaded(scheduler);
+  }
+
+  public static ConvoyException createOverloadError() {
+    return SearchScheduler.createOverloadError();
   }
 
   public boolean isSearchThread() {
@@ -200,7 +209,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     if (pool.isShutdown()) {
       throw createStoppingError();
     }
-    if (isOverloaded(scheduler)) {
+    if (isOverloaded()) {
       throw SearchScheduler.createOverloadError();
     }
     if (!permits.tryAcquire()) {

@@ -176,6 +176,10 @@ final class SearchScheduler implements Executor {
     return newTaskCount >= minCount && clock.getAsLong() - oldestNewTaskNanos > delayNanos;
   }
 
+  boolean hasWaitingTask() {
+    return newTaskCount > 0;
+  }
+
   /** Returns for how long some task has been waiting to start, without an interruption. */
   long getBacklogNanos() {
     return newTaskCount == 0 ? 0 : clock.getAsLong() - newTasksSinceNanos;

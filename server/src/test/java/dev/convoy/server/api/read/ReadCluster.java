@@ -213,8 +213,13 @@ public final class ReadCluster implements AutoCloseable {
     return replaceNode(name, new CompletableFuture<>());
   }
 
+  /** Node a refuses with an error, and the others with the response of one byte. */
   public NettyTransport replaceWithOverloadedNode(String name) throws IOException {
-    return replaceNode(name, CompletableFuture.failedFuture(ConvoyException.overloaded("busy")));
+    return replaceNode(
+        name,
+        name.equals("a")
+            ? CompletableFuture.failedFuture(ConvoyException.overloaded("busy"))
+            : CompletableFuture.completedFuture(new byte[1]));
   }
 
   private NettyTransport replaceNode(String name, CompletableFuture<byte[]> response)
