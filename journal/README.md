@@ -106,6 +106,7 @@ The [manual](../README.md#manual) describes today's.
 | [search-scheduling](search-scheduling.md) | Cheap searches beside expensive ones |
 | [field-resolution](field-resolution.md) | Generations with different mappings |
 | [term-directory](term-directory.md) | Finding the shards that hold a value |
+| [shard-positions](shard-positions.md) | Old generations as bits, budgets for repeated reads, and overloaded searches |
 | [shard-sets](shard-sets.md) | No work for a shard that a search excludes |
 
 ## API and clients
