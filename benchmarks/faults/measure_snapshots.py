@@ -17,6 +17,7 @@ from __future__ import annotations
 import argparse
 import asyncio
 import base64
+import bisect
 import collections
 import contextlib
 import itertools
@@ -135,7 +136,7 @@ class Load:
     def __init__(self, port: int) -> None:
         self.port, self.phase = port, "warm-up"
         self.latencies = collections.defaultdict(list)
-        self.sent_counts, self.acknowledged_counts = collections.Counter(), collections.Counter()
+        self.sent_counts, self.acknowledgement_times = collections.Counter(), collections.defaultdict(list)
 
     async def repeat_request(self, kind: str, rate: int, request: Callable[[], Awaitable[None]]) -> None:
         """Returns once the phase is empty and every request is answered."""
@@ -152,14 +153,16 @@ class Load:
         shipments = [self.sample_shipment() for _ in range(EVENTS_PER_BULK)]
         self.sent_counts.update(shipments)
         await call_slow_api(self.port, "POST", "/_bulk", format_bulk(("live", {"@timestamp": 0, "shipment": shipment}) for shipment in shipments))
-        self.acknowledged_counts.update(shipments)
+        for shipment in shipments:
+            self.acknowledgement_times[shipment].append(get_time())
 
     async def send_search(self) -> None:
         shipment = self.sample_shipment()
-        min_count = self.acknowledged_counts[shipment]
-        response = await call_slow_api(self.port, "POST", "/live/_search?max_staleness=0", {"query": {"term": {"shipment": shipment}}, "track_total_hits": True})
+        start = get_time()
+        response = await call_slow_api(self.port, "POST", "/live/_search", {"query": {"term": {"shipment": shipment}}, "track_total_hits": True})
+        min_count = bisect.bisect_left(self.acknowledgement_times[shipment], start - response["_freshness"]["staleness_ms"] / 1000)
         if not min_count <= response["hits"]["total"]["value"] <= self.sent_counts[shipment]:
-            raise RuntimeError(f"shipment {shipment} has {response['hits']['total']} events, but {min_count} were acknowledged")
+            raise RuntimeError(f"shipment {shipment} has {response['hits']['total']} events, but {min_count} were acknowledged before its staleness")
 
     @staticmethod
     def sample_shipment() -> str:
@@ -219,7 +222,7 @@ async def measure_transfer(cluster: Cluster, arguments: argparse.Namespace) -> N
             await call_slow_api(port, "DELETE", "/_snapshot/backups/full")
             await asyncio.sleep(2)
         load.phase = ""
-    await check_count(port, "live", load.acknowledged_counts.total())
+    await check_count(port, "live", load.sent_counts.total())
     for kind in ("bulk", "search"):
         p99_ms = {phase: compute_p99_ms(load.latencies[phase, kind]) for phase in ("quiet", "snapshot", "restore")}
         print_result(request=kind, **{f"{phase}_p99_ms": value for phase, value in p99_ms.items()},
