@@ -23,3 +23,13 @@ in the body, and `match` has four options for fuzzy terms.
 `wrapper` queries are expanded on the coordinator. Compiling them on the shards would hide the inner query from the code that looks for `_index` clauses and numeric ids.
 
 `require_alias` and `require_data_stream` are checked in the receiving cluster's catalog. Where that may be behind, the answer is 503, since shippers discard a 404.
+
+## A second check against the product
+
+One request per promised type, query, aggregation and diagnostic endpoint, on one node. All 42 component templates of ECS 9.7.0-dev load, and their composition takes a document with each of its 2,301 fields.
+It has 3,430 mapped paths, so its own `total_fields.limit` of 3,000 had to be raised. `_cat/allocation` and the creation dates of `_cat/indices` were missing, and are built.
+
+Still refused, each by name: `norms: false` on `text` and `index.query.default_field`, which would change results; `geo_shape` queries, where `geo_polygon` works; scripts with `lang: expression`;
+the slow log's index settings, which are one cluster setting here; `GET /_nodes`, `_cat/tasks`, `_cat/count` and `_cat/aliases`.
+
+A bulk in 49 spellings and a configuration file in 31 were never misread. The one ordinary form that is refused is a space between date and time, which the default date format does not have.

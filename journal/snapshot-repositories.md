@@ -63,10 +63,37 @@ One node on three cores of an overloaded machine gave these times, in one run wi
 | Their restore, and the deletion of the snapshots | 27 s and 6 s |
 | 8,000 empty shards | 0.7 to 1.4 s |
 
+`system-tests/history/check_snapshots.py` passed with three regions of one node (seed 155, 76,224 events) and one region of three (seed 156, 50,730 events).
+
+## Measurements
+
+`benchmarks/faults/measure_snapshots.py` on one node and S3Proxy. All figures are measured.
+
+**Unchanged shards,** at ade1dda2, on four cores of a machine at a load average of 170. Of 400 streams with 175 generations, 20 had one event in each.
+The first snapshot took 16.1 s. Three further ones took 5.7, 5.3 and 4.9 s, copied no data and wrote a root of 3.25 MB. With data in every shard the root has 20 times the commits; that was not measured.
+Two attempts at it ended in the load. The first did not flush each generation, so 63,000 shards awaited their upload in a heap of 4 GB, and the snapshot requested all their flushes again after each timeout.
+It now has 2,000 outstanding. The second ran out of time at generation 163.
+
+**Transfers,** at 1a1551d9, on eight cores of an idle machine: four for the node, with a heap of 4 GB. The index had 1.1 GB, and the load was 100 bulks of 50 events and 100 searches a second.
+Each row is one cluster, with two runs after a warm-up.
+
+| Snapshot, of 1 Gbit/s | Restore | Bulk p99 in ms: quiet, snapshot, restore | Growth of anonymous memory in a run |
+|---|---|---|---|
+| 59%, 59% | 75%, 73% | 4.6, 8.8, 11.0 | Up to 472 MB, and released in the next quiet period |
+| 60%, 57% | 73%, 87% | 4.4, 6.9, 8.7 | 7 MB |
+| 56%, 68% | 73%, 74% | 4.7, 6.6, 8.9 | 6 MB |
+
+Both miss 80% and 1.2 times. A restore crosses the link twice, so its data rate is half of that column. The node used 0.6 to 0.75 cores, so CPU is not the limit.
+
+- The searches had `max_staleness=0`, whose wait of 130 ms hid any effect: their ratios of 0.97 to 1.03 show nothing. The program now sends plain searches.
+- The copying threads had just been given background priority. That was not measured by itself.
+- **A guess for the throughput, not measured.** All eight chunks in flight are read at once and then written at once, so each direction idles half of the time. Admitting only half of them to the read would overlap the two.
+- **A guess for the latency.** The store shares the node's disk in this setup, so its writes may delay the log's fsync; a restore also syncs its downloads.
+
 ## What remains
 
 - The repository operations are not in the simulator, and have not run against Amazon S3. Virtual-hosted addressing is untested.
-- Not measured: the throughput of a snapshot and a restore, the write latency beside them, and a snapshot of 70,000 shards, whose root must fit one object.
+- The two misses above. The root must fit one object of 64 MiB.
 - An independent tester's open findings are `undelete-2` to `undelete-4` in `bugs/`.
 - One node copies a whole snapshot. `ShardJobs` already divides a restore among nodes, and could do the same here.
 - A snapshot trusts the objects that it shares. `_cleanup` could list them, and make the next snapshot copy a damaged shard again.
