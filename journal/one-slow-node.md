@@ -29,7 +29,7 @@ With these changes, `benchmarks/faults/measure_faults.py --nodes 5` on four core
 | Home's zone cut off | 27, 37, 61 | 0, 76, 32 |
 | The disk of east's Raft leader hung | 0, 126, 0 | 0, 145, 0 |
 
-The last two remain. There the follower's catalog, and in west also some copies, fell more than 6 s behind.
+The last two remained; see [their causes](shard-positions.md#fresh-searches-in-two-faults). There the follower's catalog, and in west also some copies, fell more than 6 s behind.
 
 ## Options for the hedge
 

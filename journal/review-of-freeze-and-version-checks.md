@@ -45,7 +45,7 @@ A model read these changes, and ran nothing. Four tests and one script became we
 | `SealedSegmentTest` | **Weaker** | The wrong row is tested only in a follower's fallback. A leader that omitted the final `verifyWithDictionary` would pass |
 | `BurstDetectorTest` | **Weaker** | The weak primary takes 16,000 events/s instead of 12,000, and no test checks the limit of five generations any more. The bounds against a runaway are new |
 | The script of bursts-1 | **Weaker** | Its target is the accepted rate instead of twice that, so a primary that saturates far below the target may stay unrelieved |
-| `CatalogLeaseTest` | **Weaker** | Its timed assertion was removed, so a 503 after 10 s passes. It needs an untimed test of `CatalogGate` and `CatalogBarrier` |
+| `CatalogLeaseTest` | **Weaker** | Its timed assertion was removed, so a 503 after 10 s passes. `CatalogGateTest.readWaitsForAnElectionButIsRefusedAtOnceWithoutAControllerMajority` now covers that without a clock |
 | `FailoverAgentTest` | As strict, with a gap | No case checks that a reachable member that knows a rival prevents the early end of the wait after a boot |
 | `SegmentInputTest`, `LateDamageTest`, `RowVerifierTest`, `FailureDetectorTest`, `OpenSearchDifferentialTest`, `RejectedRequestTest` | As strict | |
 

@@ -1,5 +1,7 @@
 # Shard sets: no work for a shard that a search excludes
 
+[Bit sets over one list per stream](shard-positions.md) have since replaced these sets.
+
 ## Problem
 
 With 400 streams of 168 generations on one node, a lookup across all streams cost 241 ms of CPU, although the term directory kept it
