@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -230,6 +231,39 @@ final class SealedSearchTest {
     @Override
     public void abortTrial() {
       throw new CancellationException();
+    }
+  }
+
+  /**
+   * The search ends once each group has a hit, so it must not overlook one with only an old event.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"'rare'", "null"})
+  void collapseInASortedFileFindsAGroupBehindTheOthers(String rareTag, @TempDir Path shardDirectory)
+      throws IOException {
+    int documentCount = 20_000;
+    int rareNumber = documentCount - 500;
+    try (SearchableShard shard = SearchableShard.open(shardDirectory)) {
+      shard.writeItems(
+          IntStream.range(0, documentCount)
+              .mapToObj(
+                  number ->
+                      InMemoryShard.createItem(
+                          WriteItem.Type.INDEX,
+                          Integer.toString(number),
+                          "{'@timestamp':%d,'tag':%s}"
+                              .formatted(
+                                  SearchableShard.NOW_MILLIS + number,
+                                  number == rareNumber ? rareTag : number % 2)))
+              .toList());
+      sealShard(shard, "tag", false);
+
+      JsonNode response =
+          shard.search(
+              "{'sort':{'@timestamp':'desc'},'collapse':{'field':'tag'},'track_total_hits':false}");
+
+      assertThat(response.at("/hits/hits").findValuesAsString("_id"))
+          .containsExactly("19999", "19998", Integer.toString(rareNumber));
     }
   }
 }
