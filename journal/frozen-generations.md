@@ -84,7 +84,9 @@ A node's state took 2.3 kB per shard, nearly all in protobuf objects: 685 MB for
 | A shared message, the outline, and a row of the fields that differ | Chosen. A scan tests a few hundred outlines, and skips the shards if none matches. A field that the row's codec does not know stays in the outline |
 
 A decoded entry is cached by a weak reference. A soft one would let one search over all generations bring the old size back until the heap is full.
-The [controller's page](../docs/controller.md#measurements) has the results.
+
+In one run of `HistoryScaleBenchmark`, the state of 300,000 shards took 155 MB. A new Raft leader took 2.1, 2.1 and 0.4 s of CPU time, which was not profiled. The load of the state took 8 and 11 s of wall time
+instead of 3.3 s. It now encodes every entry, but a build shared its cores, and the manifest keys of the benchmark had become random.
 
 ## Restarts
 
@@ -92,6 +94,9 @@ A node that restarts with a current disk keeps the terms of the frozen shards th
 In one profile of a start with 70,000 copies, those steps had taken 8 of about 70 CPU seconds. The rest is spread over the compiler, the load of the state, and timers that visit every new copy.
 
 The start is therefore still linear: the last copy serves 11-20 s after the node answers HTTP. Copies that stay closed until their first use would remove that, but every service that lists a node's copies would need a second case. They were not built.
+
+Five more kills of home shared their four cores with a benchmark, and the last one also with the simulator. A follower acknowledged after 16.9, 17.0, 19.2, 19.4 and 20.4 s, and creates with ids up to 2.2 s later.
+Reads were complete 26, 23, 29, 60 and 126 s after home answered HTTP. That growth was not separated from the competing load. No answer was wrong.
 
 ## What remains in proportion to the history
 

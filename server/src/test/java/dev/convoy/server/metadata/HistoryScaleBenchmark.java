@@ -40,6 +40,7 @@ import dev.convoy.server.metadata.client.MetadataCodec;
 import dev.convoy.server.metadata.raft.StateHistory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -285,6 +286,8 @@ class HistoryScaleBenchmark {
     System.out.printf(
         "MEASURED after a lookup of every entry, which took %d ms: %d MB%n",
         elapsedMillis, (measureHeapBytes() - emptyBytes) / 1_000_000);
+    // The baseline emptyBytes includes the snapshot.
+    Reference.reachabilityFence(snapshot);
     assertThat(copy.toSnapshot().equals(state.toSnapshot())).isTrue();
   }
 
