@@ -1,6 +1,6 @@
 # Review of the checks that changed with the deletion of the levels below 3
 
-A model tester that wrote none of these changes read every modified or deleted test, script, simulator checker, mutant and documented promise from ade1dda2 to 4306153c. It ran no mutant.
+A model tester that wrote none of these changes read every modified or deleted test, script, simulator checker, mutant and documented promise from ade1dda2 to 9fe697b4. It ran no mutant.
 
 ## Deleted with the code below level 3
 
@@ -25,10 +25,10 @@ A model tester that wrote none of these changes read every modified or deleted t
 | `DocumentChecker`, external versions | The two new exemptions apply only to writes that the workload did not make before. **Slightly weaker:** an id with both kinds of put, which is now half of the topic's keys, has no check of its conflict entries |
 | `UndeleteChecker`, `SNAPSHOTS_ARE_COMPLETE` | **Slightly weaker,** with cause: a write that an earlier epoch committed but never acknowledged may be missing. undelete.md promises only acknowledged writes |
 | `ConvergenceChecker.listSharedShards` | Skips the copies that a snapshot needs. `UndeleteChecker.findUnfinishedWork` still fails a snapshot that stays in progress. Nothing checks that the copies of a local snapshot regain their number |
-| `FreezeChecker`, `Operator`, `check_linearizability.py`, `clients.py`, the script of bursts-1 | Stricter |
+| `FreezeChecker`, `ReadChecker`, `Operator`, `check_linearizability.py`, `clients.py`, the script of bursts-1 | Stricter |
 | `LocalDataMutationTest`, `MergeMutationTest`, `UndeleteMutationTest` | The same mutants in the new source text, and one more |
 | `ReadCoordinatorTest.reportsCorruptCopyAndReadsAnother` | **Slightly weaker,** with cause: one more report of the corruption is allowed per hedge |
 | `CatalogMergeTest`, `RetainedDeletionsOnFollowerTest`, `RestoresTest` | Follow copies that now stay longer. As strict |
 | `CommitVerifierTest`, `SealedSegmentTest`, `RecordPackerTest`, `SegmentInputTest`, `RandomSearches`, `BurstDetectorTest`, `WriteQueueTest` | Stricter |
-| `IdleWatchTest`, `ThreadPrioritiesTest`, `TermDirectoryTest`, `FrozenGenerationTest`, `RollingUpgradeTest`, `Transcript` and the other fixtures | As strict, for the new behaviour or signature |
-| Documented promises | None is weaker, except that a rolling upgrade from 0.1.0 or 0.2.0 is now refused, and that `collapse` with `search_after` refuses a substitute for `missing` |
+| `IdleWatchTest`, `LoadSamplerTest`, `FreezesTest`, `ThreadPrioritiesTest`, `TermDirectoryTest`, `FrozenGenerationTest`, `RollingUpgradeTest`, `Transcript` and the other fixtures | As strict, for the new behaviour or signature |
+| Documented promises | None about data or answers is weaker. A rolling upgrade from 0.1.0 or 0.2.0 is now refused, as is `search_after` with `collapse` and a substitute for `missing`. A coordinator repeats only one read in 20 early or after a 429 |
