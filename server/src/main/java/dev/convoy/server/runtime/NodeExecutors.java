@@ -84,6 +84,12 @@ public final class NodeExecutors implements Closeable {
     }
   }
 
+  /** Returns whether optional work should be omitted. False for a node without priorities. */
+  public boolean areCoresSaturated() {
+    ThreadPriorities current = priorities;
+    return current != null && current.isSaturated();
+  }
+
   /** Returns the timers that follow a write from one executor to the next. */
   public WriteStageTimers getWriteStages() {
     return monitor.getWriteStages();

@@ -40,6 +40,9 @@ final class ThreadPriorities {
 
   private static final int OVERLOAD_TRIAL_PERIOD_INTERVALS = 50;
 
+  /** Work that is omitted meanwhile would saturate the cores again at once. */
+  static final Duration SATURATION_MEMORY = Duration.ofSeconds(10);
+
   static final int RANKING_PERIOD_INTERVALS = 5;
 
   /** The part of one core below which background threads count as starved. */
@@ -85,6 +88,8 @@ final class ThreadPriorities {
   private Set<Integer> listedThreadIds = Set.of();
   private final Map<Integer, BackgroundThread> backgroundThreads = new ConcurrentHashMap<>();
   private volatile Priority backgroundPriority = Priority.NORMAL;
+  private volatile boolean isSaturated;
+  private long saturatedAtNanos;
   private long rankedAtNanos;
 
   /** The intervals since background threads last had enough time at idle priority. */
@@ -204,6 +209,12 @@ final class ThreadPriorities {
     }
     long count = hasSpareTime ? 0 : starvedIntervalCount + 1;
     starvedIntervalCount = count;
+    if (count > TRIAL_PERIOD_INTERVALS) {
+      saturatedAtNanos = nowNanos;
+      isSaturated = true;
+    } else if (nowNanos - saturatedAtNanos >= SATURATION_MEMORY.toNanos()) {
+      isSaturated = false;
+    }
     backgroundPriority =
         count
                     % (count < OVERLOAD_INTERVAL_COUNT
@@ -226,6 +237,11 @@ final class ThreadPriorities {
     double idleCores =
         (double) (idleNanos - previousIdleNanos) / (double) (nowNanos - previousNanos);
     return hasSpareTime && idleCores >= MIN_RELAXED_IDLE_CORES ? RELAXED_INTERVAL : INTERVAL;
+  }
+
+  /** Returns whether the cores recently had no spare time for over a second. Thread-safe. */
+  boolean isSaturated() {
+    return isSaturated;
   }
 
   /**

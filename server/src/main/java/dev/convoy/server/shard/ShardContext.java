@@ -106,6 +106,7 @@ final class ShardContext {
             this::findDecoder,
             budgets.packingBytes,
             System::nanoTime,
+            executors::areCoresSaturated,
             writeStages);
     applies = new BatchingExecutor(loop, workers);
     shortCompletions = new BatchingExecutor(loop, Runnable::run);

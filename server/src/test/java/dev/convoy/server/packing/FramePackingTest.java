@@ -46,6 +46,7 @@ class FramePackingTest {
   private final List<RecordBatch> log = new ArrayList<>();
   private long followSessionId;
   private long backupSessionId;
+  private boolean lacksCpuTime;
   private long nowNanos;
 
   private record Message(Action action, byte[] payload) {}
@@ -169,6 +170,19 @@ class FramePackingTest {
     Message message = network.remove();
     assertThat(message.action).isEqualTo(Action.FOLLOW);
     assertThat(message.payload).isEqualTo(late.bytes());
+    relayBatches(followBatches(2));
+  }
+
+  @Test
+  void saturatedNodeSendsFramesUnpackedAndTheChannelContinues() {
+    followBatches(2);
+    lacksCpuTime = true;
+    SourceFrame frame = createFrame(followSessionId, createBatches(2));
+    leader.sendToFollower("primary", frame, nowNanos);
+
+    assertThat(packingTasks).isEmpty();
+    assertThat(network.remove().payload).isEqualTo(frame.bytes());
+    lacksCpuTime = false;
     relayBatches(followBatches(2));
   }
 
@@ -300,6 +314,7 @@ class FramePackingTest {
         _ -> decoder,
         maxHeapBytes,
         () -> nowNanos,
+        () -> lacksCpuTime,
         new MonitorRegistry("test", "test").getWriteStages());
   }
 

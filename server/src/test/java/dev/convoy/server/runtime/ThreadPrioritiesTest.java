@@ -142,6 +142,20 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   }
 
   @Test
+  void coresAreSaturatedAfterAFailedTrialAndForSomeTimeAfterwards() {
+    runIntervals(TRIAL_PERIOD_INTERVALS, 0, 0.01);
+    assertThat(priorities.isSaturated()).isFalse();
+
+    runIntervals(1, 0, 0.01);
+    runIntervals(
+        (int) ThreadPriorities.SATURATION_MEMORY.dividedBy(ThreadPriorities.INTERVAL) - 1, 1, 0);
+    assertThat(priorities.isSaturated()).isTrue();
+
+    runIntervals(1, 1, 0);
+    assertThat(priorities.isSaturated()).isFalse();
+  }
+
+  @Test
   void loadSamplerHasTheHighestPriority() {
     names.put(5, "load-sampler");
     runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);

@@ -34,10 +34,15 @@ public final class Lifecycle {
   /** Bounds the generations that a stream gets because of its placement group. */
   private static final long MIN_REGROUP_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
-  /** As many generations in that interval end the relief of bursts. A retry window holds nine. */
-  private static final int MAX_BURST_GENERATIONS = 5;
+  /**
+   * As many such rollovers in that interval end the relief of bursts; a retry window holds nine
+   * generations. Other rollovers do not count, or a backfill would leave a burst unrelieved.
+   */
+  private static final int MAX_BURST_ROLLOVERS = 4;
 
-  private final Map<String, Long> nextRegroupMillis = new HashMap<>();
+  /** The running times of those rollovers in the last interval, by stream. */
+  private final Map<String, List<Long>> regroupMillis = new HashMap<>();
+
   private final Interval streamInterval = new Interval(STREAM_INTERVAL_MILLIS);
 
   /** The first stream of the next tick, or empty if the last pass over the streams is complete. */
@@ -58,7 +63,9 @@ public final class Lifecycle {
         transaction.getState().streams().tailMap(resumeStream).values();
     resumeStream = "";
     rolloverCount = 0;
-    nextRegroupMillis.values().removeIf(millis -> millis <= transaction.getRunningMillis());
+    long expiredMillis = transaction.getRunningMillis() - MIN_REGROUP_INTERVAL_MILLIS;
+    regroupMillis.values().forEach(times -> times.removeIf(millis -> millis <= expiredMillis));
+    regroupMillis.values().removeIf(List::isEmpty);
     for (StreamInfo stream : streams) {
       if (rolloverCount == MAX_ROLLOVERS_PER_TICK) {
         resumeStream = stream.getName();
@@ -94,8 +101,9 @@ public final class Lifecycle {
       Streams.appendWriteIndex(transaction, stream);
       rolloverCount++;
     } else if (needsRegrouping(transaction, writeIndex) || relievesBurst(transaction, stream)) {
-      nextRegroupMillis.put(
-          stream.getName(), transaction.getRunningMillis() + MIN_REGROUP_INTERVAL_MILLIS);
+      regroupMillis
+          .computeIfAbsent(stream.getName(), _ -> new ArrayList<>())
+          .add(transaction.getRunningMillis());
       Streams.appendWriteIndex(transaction, stream);
       Indices.checkShardLimit(transaction);
       rolloverCount++;
@@ -106,21 +114,16 @@ public final class Lifecycle {
   private boolean needsRegrouping(Transaction transaction, IndexInfo writeIndex) {
     ShardSamples samples = transaction.getSamples();
     return samples.getRates().isWritten(writeIndex.getStream())
-        && !nextRegroupMillis.containsKey(writeIndex.getStream())
+        && !regroupMillis.containsKey(writeIndex.getStream())
         && (transaction.getReplicaSets().isApartFromGroup(transaction, writeIndex)
             || samples.getGroups(transaction).isOverloaded(writeIndex));
   }
 
-  private static boolean relievesBurst(Transaction transaction, StreamInfo stream) {
+  private boolean relievesBurst(Transaction transaction, StreamInfo stream) {
     ShardSamples samples = transaction.getSamples();
-    int oldestPosition = stream.getIndexUuidsCount() - MAX_BURST_GENERATIONS;
     return samples.getRates().isWritten(stream.getName())
         && samples.getGroups(transaction).relievesBurst(transaction.getWriteIndex(stream))
-        && (oldestPosition < 0
-            || transaction.getRunningMillis()
-                    - RunningTime.getCreatedMillis(
-                        transaction.getIndex(stream.getIndexUuids(oldestPosition)))
-                >= MIN_REGROUP_INTERVAL_MILLIS);
+        && regroupMillis.getOrDefault(stream.getName(), List.of()).size() < MAX_BURST_ROLLOVERS;
   }
 
   /** Returns whether a write shard has lost its majority while a new shard would have one. */

@@ -157,9 +157,7 @@ final class BurstDetector {
 
     /** An episode of steal ends before a split has paid off, and a handover evades it. */
     private boolean hasOwnBacklog(String node) {
-      return !isBacklogGeneral
-          && nodeLoads.hasBacklog(node)
-          && nodeLoads.getStolenShare(node) < SlowNodeDetector.MIN_STOLEN_SHARE;
+      return !isBacklogGeneral && nodeLoads.hasBacklog(node) && !nodeLoads.isInStealEpisode(node);
     }
 
     List<String> listSaturatedPrimaries() {

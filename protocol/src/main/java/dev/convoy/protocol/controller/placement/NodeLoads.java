@@ -45,6 +45,7 @@ public final class NodeLoads {
   private static final double STEAL_PENALTY = 2;
 
   private static final double MIN_STEAL_FACTOR = 0.1;
+  private static final double MIN_EPISODE_RATIO = 1.5;
   private static final double MAX_TOLERABLE_STOLEN_SHARE = 0.25;
 
   /** The part of its power that a node keeps, and for how long, once it has proved to be weak. */
@@ -141,6 +142,15 @@ public final class NodeLoads {
     return history != null
         && history.stealRounds > 0
         && history.typicalStolenShare < MAX_TOLERABLE_STOLEN_SHARE;
+  }
+
+  /** Returns whether {@code node} has much more steal than it usually has. */
+  boolean isInStealEpisode(String node) {
+    History history = histories.get(node);
+    return history != null
+        && history.recentStolenShare
+            >= Math.max(
+                SlowNodeDetector.MIN_STOLEN_SHARE, MIN_EPISODE_RATIO * history.typicalStolenShare);
   }
 
   boolean isWarm(String node) {

@@ -109,6 +109,19 @@ class BurstDetectorTest {
   }
 
   @Test
+  void burstIsRelievedRightAfterABackfillOfManyGenerations() {
+    createSettledFleet(200);
+    for (int generation = 0; generation < 6; generation++) {
+      IntStream.range(0, STREAM_COUNT).forEach(rank -> fleet.leader.rollOver("events-" + rank));
+    }
+
+    fleet.rates[10] *= 10;
+    runSeconds(20);
+
+    assertThat(findMaxOfferedRate()).isLessThan(MAX_RELIEVED_RATE);
+  }
+
+  @Test
   void generalOverloadCausesNoRollover() {
     createSettledFleet(9);
     int indexCount = countIndices();
