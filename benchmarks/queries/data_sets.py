@@ -21,6 +21,10 @@ PARCEL_BULK_COUNT, PARCEL_STEP_MS = 400, 100
 ORDER_BULK_COUNT, ORDER_STEP_MS, PRODUCT_COUNT = 400, 150, 40_000
 SECURITY_BULK_COUNT, SECURITY_STEP_MS, USER_COUNT = 600, 100, 30_000
 METRIC_BULK_COUNT, METRIC_STEP_MS, POD_COUNT = 500, 120, 2500
+PLAYBACK_BULK_COUNT, PLAYBACK_SPAN_MS, VIEWER_COUNT, TITLE_COUNT = 500, 3 * DAY_MS, 120_000, 9000
+PLAYBACK_CDNS = ["aurora", "borealis", "cirrus", "delta", "origin"]
+PLAYBACK_PLATFORMS = ["android", "ios", "web", "smart-tv", "roku", "console", "cast"]
+PLAYBACK_EVENTS = ["heartbeat"] * 34 + ["start"] * 4 + ["end"] * 3 + ["seek"] * 3 + ["stall"] * 3 + ["pause", "pause", "error"]
 CUSTOMER_COUNT, TAG_COUNT = 200_000, 300
 SERVICES = "gateway booking tracking billing routing customs labels rating search audit notify export".split()
 STATUSES = [200] * 80 + [304] * 9 + [404] * 5 + [302] * 3 + [400, 500, 503]
@@ -194,6 +198,48 @@ def generate_metrics(_stream: int, _generation: int, bulk_index: int) -> Iterato
         yield json.dumps(document, separators=(",", ":"))
 
 
+def format_viewer(serial: int) -> str:
+    return f"u{serial * 2_654_435_761 % 2**32:010}"
+
+
+def format_title(rank: int) -> str:
+    return f"tt{rank * 7919 % 9_999_991:07}"
+
+
+def format_playback_session(serial: int) -> str:
+    return f"{serial * 0x9E3779B97F4A7C15 % 2**64:016x}"
+
+
+def generate_playback(_stream: int, _generation: int, bulk_index: int) -> Iterator[str]:
+    """The events of a session share its viewer, device, title and CDN. Only some kinds of event have a startup time, a stall or an error."""
+    generator = random.Random(f"playback {bulk_index}")
+    draw, step_ms = generator.random, PLAYBACK_SPAN_MS // (PLAYBACK_BULK_COUNT * BULK_SIZE)
+    for serial in range(bulk_index * BULK_SIZE, (bulk_index + 1) * BULK_SIZE):
+        session = serial // 12 + int(2000 * draw() ** 2)
+        draw_fixed = random.Random(session).random
+        viewer, title, cdn = int(VIEWER_COUNT * draw_fixed() ** 2), int(TITLE_COUNT * draw_fixed() ** 4), PLAYBACK_CDNS[int(5 * draw_fixed() ** 2)]
+        event, (latitude, longitude) = PLAYBACK_EVENTS[int(len(PLAYBACK_EVENTS) * draw())], CITIES[viewer % 60]
+        document = {
+            "@timestamp": START_MS + serial * step_ms + int(step_ms * draw()), "event": event, "session": format_playback_session(session),
+            "viewer": format_viewer(viewer), "client_ip": format_address(viewer), "asn": 1000 + int(2500 * (viewer % 997 / 997) ** 3) * 13,
+            "country": f"N{int(45 * (viewer % 211 / 211) ** 2):02}", "is_live": title % 25 == 3,
+            "location": {"lat": round(latitude + viewer % 89 / 97 + 0.00003, 5), "lon": round(longitude + viewer % 83 / 61 + 0.00003, 5)},
+            "device": {"platform": PLAYBACK_PLATFORMS[int(7 * draw_fixed() ** 1.5)], "app_version": f"{9 - int(3 * draw_fixed() ** 3)}.{viewer % 7}.{viewer % 3}"},
+            "content": {"id": format_title(title), "name": draw_words(random.Random(f"title {title}"), 1 + title % 4),
+                        "genres": sorted({f"genre-{title % 18:02}", f"genre-{title * title % 7:02}"})},
+            "cdn": {"name": cdn, "edge": f"{cdn}-pop{viewer % 40:02}-{int(12 * draw_fixed()):02}"},
+            "experiments": [f"test{number:02}-{'abc'[viewer // 12 % 3]}" for number in range(12) if (viewer + number) % 5 == 0],
+            "position_s": int(5400 * draw() ** 1.6), "watched_ms": 1 + int(30_000 * draw() ** 0.3),
+            "bitrate_kbps": (400, 800, 1600, 3000, 5800, 8000, 15_000)[int(7 * draw() ** 0.7)], "throughput_mbps": round(math.exp(5 * draw()), 2)}
+        if event == "start":
+            document["startup_ms"] = int(generator.lognormvariate(7, 0.6))
+        elif event == "stall":
+            document["stall_ms"] = int(generator.lognormvariate(7, 1))
+        elif event == "error":
+            document["error"] = {"code": f"E{1000 + int(60 * draw() ** 3) * 7}", "message": draw_words(generator, 4 + int(10 * draw()))}
+        yield json.dumps(document, separators=(",", ":"))
+
+
 LOG_FIELD_TYPES = {"@timestamp": "date", "service": "keyword", "host": "keyword", "path": "keyword", "session": "keyword",
                    "client_ip": "ip", "status": "integer", "bytes": "long", "duration": "double", "message": "text"}
 DATA_SETS = {
@@ -212,6 +258,12 @@ DATA_SETS = {
                        "total": {"type": "scaled_float", "scaling_factor": 100}, "is_gift": "boolean", "title": "text", "promised": "date",
                        "destination": "geo_point", "coupon": "keyword", "review": "text", "stars": "byte"},
                       "buyer.email", ["orders"], 1, ORDER_BULK_COUNT, generate_orders),
+    "playback": DataSet({"@timestamp": "date", "event": "keyword", "session": "keyword", "viewer": "keyword", "client_ip": "ip", "asn": "integer",
+                         "country": "keyword", "is_live": "boolean", "location": "geo_point", "device.platform": "keyword",
+                         "device.app_version": "keyword", "content.id": "keyword", "content.name": "text", "content.genres": "keyword",
+                         "cdn.name": "keyword", "cdn.edge": "keyword", "experiments": "keyword", "position_s": "integer", "watched_ms": "long",
+                         "bitrate_kbps": "integer", "throughput_mbps": "float", "startup_ms": "integer", "stall_ms": "integer",
+                         "error.code": "keyword", "error.message": "text"}, "viewer", ["playback"], 1, PLAYBACK_BULK_COUNT, generate_playback),
     "security": DataSet({"@timestamp": "date", "action": "keyword", "outcome": "keyword", "host": "keyword", "severity": "byte", "risk": "float",
                          "labels.team": "keyword", "labels.tier": "keyword", "source.ip": "ip", "source.port": "integer", "bytes": "long",
                          "nanos": "long", "target.ip": "ip", "target.port": "integer", "url": "keyword", "user": "keyword", "command": "text",

@@ -10,6 +10,7 @@ from data_sets import CUSTOMER_COUNT, HOUR_MS, SERVICES, format_customer, format
 from metric_shapes import METRIC_SHAPES
 from order_shapes import ORDER_SHAPES
 from report_shapes import REPORT_SHAPES
+from playback_shapes import PLAYBACK_SHAPES
 from security_shapes import SECURITY_SHAPES
 
 # The first requests of each shape have their answers checked.
@@ -137,6 +138,7 @@ SHAPES: dict[str, Callable[[Literals], Search]] = {
         "live", build_filter(v.until_now, v.service), aggs=build_terms("host", 10, build_distinct("session"))),
     **ORDER_SHAPES,
     **SECURITY_SHAPES,
+    **PLAYBACK_SHAPES,
     **METRIC_SHAPES,
     **REPORT_SHAPES,
 }
