@@ -43,3 +43,16 @@ The bulks' p99 rose from 0.3-1 s to 20 s, and searches fell from 4,800 to 700 a 
 
 The rule is gone. A backlog now lowers a set's capacity to no less than half of the target, so it at most doubles the sets. It counts for nothing when most groups have one, and the offered rate is the lowest of three rounds.
 A primary that manages under half of the target cannot be relieved by a split, and [hands over](primary-selection.md) instead.
+
+## What failed: counting all recent generations
+
+On 60 + 120 machines with 168 generations and a mean steal of 17%, bulks took 2-10 s for four minutes. Validation took 0.12 to 0.25 cores on primaries of like speed, two of them had under 0.12 cores idle and a median queue of 180-250 ms, and no group was split before the
+regular rollover. The history had been loaded in the preceding minutes of running time, and the limit of five generations in ten minutes counted those. That cause is read from the code; no log shows a suppressed relief.
+
+| Change | Gain |
+|---|---|
+| Only a group's own rollovers count, up to four. A new Raft leader forgets them | `BurstDetectorTest` relieves a burst after six other rollovers |
+| Steal suppresses a split only at 1.5 times the node's usual steal | Not measured. With a fixed 15%, about half of those machines could never have been relieved |
+| A primary without spare CPU time for a second sends followers unpacked frames for 10 s | 0.15-0.19 cores on the three busiest (calculated from their packers), for about 75 B per event meanwhile |
+
+None of them has run on a fleet. More than 12 groups would need no further shards, but the last release sizes arrays for 12, and each further group costs about 1.5 cores for its requests (calculated).

@@ -89,3 +89,18 @@ three nodes at once on the shared disk, and serial young collections of 35-57 ms
 
 The optimizing compiler still takes 5-14 us per event of a region at 40,000-55,000 events/s, 35-60 s after the load began. Thresholds six times
 as high were expected to spare it code that is merely warm. Paired, they saved 3.7 us of compilation and cost 13 us in slower code.
+
+## The collector of a two-core node
+
+| An idle JVM, one run of 20 s | Millicores | Wake-ups per second |
+|---|---|---|
+| ZGC | 3.3 | 105 |
+| **ZGC, with 90 ms of timer slack for its director** | 0.8 | 17 |
+| G1 | 0.3 | 7 |
+| Generational Shenandoah | 30 | 1,076 |
+
+ZGC stays the default from 4 GiB. Shenandoah's idle cost is twice a node's whole goal, and it was [no better on a primary](short-tails.md). G1's pauses decide a bulk's tail. The slack needs root or `CAP_SYS_NICE`, which the documented service lacks.
+ZGC took 1-2% of a primary's CPU time on the fleet, and [passed an overload](sustained-overload.md) after two failures.
+
+The comparison on a searching follower failed. In `measure_primary.py --follower` with 700 searches/s, other work took the cores: the run with G1 did not keep its rate, and the one with ZGC had a search p99 of 5 s.
+G1 paused for up to 239 ms in it. G1 under overload was not run.

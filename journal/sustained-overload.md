@@ -40,3 +40,22 @@ node's only transport thread ran for 8% of the time and waited for a core for 60
 ## What remains
 
 Refusals are slow at the 99th percentile, and the cause was not examined. A pause of over 2 s still costs a node its primaries, as designed.
+
+## ZGC with full budgets
+
+`sustained_overload.py --regions 1 --rollover` ran three nodes with ZGC, priorities and 4 GiB each. They shared four cores with the load generator, so each had about one of the two that it assumed. Each column is one run, and no bulk was wrong in any.
+
+| | Starved flushes at nice 10 | Flushes as equals | And the load sampler at nice -10, and rarer trials of idle priority |
+|---|---|---|---|
+| Seconds; offered events/s | 300; 271,000 | 180; 265,000 | 300; 237,000 |
+| Acknowledged events/s in the worst 30 s | 13,000 | 31,800 in its first 120 s | 38,800 |
+| Allocation stalls by node | 55, 0, 62 | 0, 0, at least 135 | 21, 0, 0 |
+| Elections of primaries | 696 | 345 | **0** |
+| Items answered 503 | 436,000 | Some | 0 |
+| Recovery, s | 20 | | 22 |
+
+In the second run, the Raft leader was impaired as throttled. Its sampler had waited for the node's own threads, of which ZGC's had nice -10. The first run kept no node logs, so its cause may be the same.
+With full tails and one core, the heap stays near its soft limit and a minor collection takes 5-8 s. One pass does not prove that this is safe, and the last run also had grouped requests and a lower rate.
+
+Stored bulks took 16-20 s at the median, and refused ones 11 s. That is mostly the generator, which lacked a core: in the first run a node's own means were 0.35 s in the queue and 0.84 s for all primaries, and it answered `/metrics` in 0.15 s.
+The queue now refuses by its expected delay. It used the delay of the write that last left it, which at n times the capacity admits n seconds of work (calculated).
