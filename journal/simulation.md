@@ -110,3 +110,6 @@ At f71d8eab, `--local` passed 5,000 seeds from 142M. The default mode failed one
 At 87341596, the default mode failed one of 5,000 from 144M, again by freeze-1. `--reunions` passed 1,500 from 145M, and `--undelete` failed [two](bugs/undelete-9-snapshot-succeeds-before-tail.md) of 1,500 from 146M.
 
 With the fixes up to 4e198dc9, built before their last rebase, the default mode passed 2,000 seeds from 156,210,000. `--local` failed 7 of 2,000 from 156,220,000 and `--reunions` 4 of 2,000 from 156,230,000, all as [liveness-3](bugs/liveness-3-retained-deletions-stay.md) does.
+
+After the simulated upgrade moved to levels 3 and 4, the random seeds had not detected the mutant *a grant counts for reads without reports* after 30 minutes on two cores. It needs a restored voter
+and a successor that is cut off at the same time. A script now does that, and detects it with each of five seeds.

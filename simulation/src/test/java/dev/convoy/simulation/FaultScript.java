@@ -10,6 +10,7 @@ enum FaultScript {
   NODE_WITH_DEPOSED_CONTROLLER(Invariant.LEASED_CATALOG_IS_CURRENT),
   TWO_VOTERS(Invariant.MAJORITY_DURABLE),
   RESTORED_FORMER_LEADER(Invariant.NO_SILENT_GAP),
+  FORGOTTEN_VOTE(Invariant.NO_SILENT_GAP),
   REUSED_STOP_RECORD(Invariant.COMMITTED_METADATA_SURVIVES),
   ALTERNATING_COMMITS(Invariant.REACHABLE_OBJECTS_STAY),
   DELETION_UNKNOWN_TO_SUCCESSOR(Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY);
@@ -38,6 +39,7 @@ enum FaultScript {
           new LeaseScripts(seed)::partitionNodeWithDeposedController;
       case TWO_VOTERS -> new ReplicationScripts(seed)::writeWithTwoVoters;
       case RESTORED_FORMER_LEADER -> new MergeScripts(seed)::restoreFormerLeader;
+      case FORGOTTEN_VOTE -> new MergeScripts(seed)::restoreVoterBesideFormerLeader;
       case REUSED_STOP_RECORD -> new ControllerScripts(seed)::reuseStopRecord;
       case ALTERNATING_COMMITS -> new StoreScripts(seed)::uploadAlternatingCommits;
       case DELETION_UNKNOWN_TO_SUCCESSOR -> new MergeScripts(seed)::deleteStreamWithoutSuccessor;

@@ -53,10 +53,11 @@ class LeadershipMutationTest extends MutationTestCase {
             ".setWait(BootInfo.Wait.ALL_LEASES)",
             ""),
         new Mutation(
-            "a grant counts for reads without reports",
-            "controller.leadership.MemberReports",
-            "&& haveAllReported(cluster, member.getRequiredRound())",
-            ""),
+                "a grant counts for reads without reports",
+                "controller.leadership.MemberReports",
+                "&& haveAllReported(cluster, member.getRequiredRound())",
+                "")
+            .withScript(FaultScript.FORGOTTEN_VOTE),
         new Mutation(
             "a grantor's boot needs no new reports",
             "controller.leadership.Members",

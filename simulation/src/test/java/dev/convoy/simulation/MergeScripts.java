@@ -62,6 +62,25 @@ final class MergeScripts extends ScriptedTestCase {
         });
   }
 
+  /** A restored voter forgets the successor, which is cut off, and grants to the former leader. */
+  void restoreVoterBesideFormerLeader() {
+    runScript(
+        1,
+        () -> {
+          scheduler.runFor(3 * SECOND);
+          var faults = new RegionFaultInjector(world, operator, scheduler::schedule);
+          Region west = world.getRegion("west");
+          faults.backUp(west);
+          Runnable healHome = isolateHomeUntilFailover();
+          assertThat(world.findLeader()).isEqualTo(east);
+          Runnable healEast = isolateEast();
+          faults.restore(west, /* isDeclared= */ false, SECOND);
+          healHome.run();
+          scheduler.runFor(30 * SECOND);
+          healEast.run();
+        });
+  }
+
   /** Home and west acknowledge the deletion of a stream. East, which lacks it, is then elected. */
   void deleteStreamWithoutSuccessor() {
     runScript(
@@ -71,13 +90,7 @@ final class MergeScripts extends ScriptedTestCase {
           setStreamExists(true);
           waitUntil(() -> east.getState().streams().containsKey(STREAM_NAME));
           scheduler.runFor(3 * SECOND);
-          Runnable healEast =
-              world.network.addDisruption(
-                  new Disruption(
-                      (source, destination) ->
-                          source.region.equals(east.name) != destination.region.equals(east.name),
-                      Effect.DROP,
-                      1));
+          Runnable healEast = isolateEast();
           setStreamExists(false);
           scheduler.runFor(2 * SECOND);
           assertThat(world.counters).containsEntry("acknowledged catalog changes", 1L);
@@ -89,6 +102,15 @@ final class MergeScripts extends ScriptedTestCase {
           scheduler.runFor(3 * SECOND);
           healHome.run();
         });
+  }
+
+  private Runnable isolateEast() {
+    return world.network.addDisruption(
+        new Disruption(
+            (source, destination) ->
+                source.region.equals(east.name) != destination.region.equals(east.name),
+            Effect.DROP,
+            1));
   }
 
   private void setStreamExists(boolean exists) {
