@@ -113,3 +113,5 @@ With the fixes up to 4e198dc9, built before their last rebase, the default mode 
 
 After the simulated upgrade moved to levels 3 and 4, the random seeds had not detected the mutant *a grant counts for reads without reports* after 30 minutes on two cores. It needs a restored voter
 and a successor that is cut off at the same time. A script now does that, and detects it with each of five seeds.
+
+At 8ab20875, `--freeze` passed 300 seeds from 153,010,000, and the default mode 500 from 153,011,000. With the fix of [late-1](bugs/late-1-removal-precedes-proof.md) before its rebase, it passed 450 and the default mode 300.
