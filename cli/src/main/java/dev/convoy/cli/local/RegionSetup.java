@@ -45,8 +45,10 @@ record RegionSetup(ClusterManifest manifest, ProcessSupervisor supervisor) {
       Map<String, List<String>> group = Map.of("clusters", manifest.layout().listRegions());
       manifest.regions().forEach(region -> region.createClient().put("/_failover/group", group));
     }
+    // Home is last: it needs a follower's grant only once that follower has joined.
     manifest
         .listNodes()
+        .reversed()
         .forEach(
             node ->
                 Polling.waitUntil(
