@@ -1,6 +1,6 @@
 # Review of the checks that changed with the deletion of the levels below 3
 
-A model tester that wrote none of these changes read every modified or deleted test, script, simulator checker, mutant and documented promise from ade1dda2 to 9fe697b4. It ran no mutant.
+A model tester that wrote none of these changes read every modified or deleted test, script, simulator checker, mutant and documented promise from ade1dda2 to 07c2db59. It ran no mutant.
 
 ## Deleted with the code below level 3
 
@@ -27,6 +27,8 @@ A model tester that wrote none of these changes read every modified or deleted t
 | `ConvergenceChecker.listSharedShards` | Skips the copies that a snapshot needs. `UndeleteChecker.findUnfinishedWork` still fails a snapshot that stays in progress. Nothing checks that the copies of a local snapshot regain their number |
 | `FreezeChecker`, `ReadChecker`, `Operator`, `check_linearizability.py`, `clients.py`, the script of bursts-1 | Stricter |
 | `LocalDataMutationTest`, `MergeMutationTest`, `UndeleteMutationTest` | The same mutants in the new source text, and one more |
+| `LeadershipMutationTest` | The same mutant, now detected by a script |
+| `RunbookTest`, `FailoverRetryTest` | As strict about order and data. They accept a suffix in a first-epoch generation's name, which depends on the timing of the catalog merge |
 | `ReadCoordinatorTest.reportsCorruptCopyAndReadsAnother` | **Slightly weaker,** with cause: one more report of the corruption is allowed per hedge |
 | `CatalogMergeTest`, `RetainedDeletionsOnFollowerTest`, `RestoresTest` | Follow copies that now stay longer. As strict |
 | `CommitVerifierTest`, `SealedSegmentTest`, `RecordPackerTest`, `SegmentInputTest`, `RandomSearches`, `BurstDetectorTest`, `WriteQueueTest` | Stricter |
