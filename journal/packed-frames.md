@@ -113,3 +113,8 @@ In a cluster, unpacking went from 2.0 to 1.06 us per event and copy. By the pric
 - The lengths of an operation's sections are constant, but were coded as numbers, whose low bits are raw. That was another byte per UUID (calculated).
 - The first version bounded each model but not their number, and a follower that catches up has a session with every node of the leader. A node
   now has a heap limit, and asks its source to pause.
+
+## Rows that were too narrow
+
+A first model has rows of 64 B, and only its successor, 20 s later, had the width that the documents need. `PackedFollowingTest`, whose documents need about 200 B, sent 2.23 MB against its limit of 1.7. The first guess was
+that load had made frames skip the packer, but a second run differed by under 0.1%. A model whose initial rows overflow now ends with its block, provided that its key works.

@@ -58,14 +58,15 @@ public final class RecordPacker {
     if (referencesByKey.isEmpty()) {
       return new RecordPacker();
     }
-    return referenceCount * MAX_DOCUMENTS_PER_REFERENCE >= referencesByKey.size()
+    return hasUsefulKey()
         ? new RecordPacker(keyIndex, layout.createSuccessor())
         : new RecordPacker(keyIndex + 1, new RowLayout());
   }
 
-  /** Returns whether later documents can no longer be referred to. */
+  /** Returns whether later documents, or some of their variables, cannot be referred to. */
   public boolean isFull() {
-    return model.isFull();
+    return model.isFull()
+        || (layout.isInitialWidthTooSmall() && referenceCount > 0 && hasUsefulKey());
   }
 
   /**
@@ -93,6 +94,10 @@ public final class RecordPacker {
 
   public byte[] finishBlock() {
     return output.finishBlock();
+  }
+
+  private boolean hasUsefulKey() {
+    return referenceCount * MAX_DOCUMENTS_PER_REFERENCE >= referencesByKey.size();
   }
 
   /** The unpacker writes these lengths again, in their shortest form. */

@@ -29,6 +29,7 @@ final class RowLayout {
   private final int generation;
   private final int rowBytes;
   private int usedBytes;
+  private boolean hasOverflowed;
 
   private record CellKey(long fieldKey, int byteCount) {}
 
@@ -65,6 +66,11 @@ final class RowLayout {
     return rowBytes;
   }
 
+  /** Returns whether the rows have the guessed initial width, and that has proved too small. */
+  boolean isInitialWidthTooSmall() {
+    return hasOverflowed && generation == 0 && rowBytes == INITIAL_ROW_BYTES;
+  }
+
   Cell getCell(long fieldKey, int width) {
     if (width < MIN_WIDTH) {
       return new Cell(-1);
@@ -92,7 +98,11 @@ final class RowLayout {
   }
 
   private Cell allocateCell(CellKey key) {
-    if (omittedKeys.contains(key) || usedBytes + key.byteCount > rowBytes) {
+    if (omittedKeys.contains(key)) {
+      return new Cell(-1);
+    }
+    if (usedBytes + key.byteCount > rowBytes) {
+      hasOverflowed = true;
       return new Cell(-1);
     }
     usedBytes += key.byteCount;
