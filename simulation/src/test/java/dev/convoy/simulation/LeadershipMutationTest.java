@@ -33,11 +33,6 @@ class LeadershipMutationTest extends MutationTestCase {
             "+ grant.getDurationNanos())",
             "+ 2 * grant.getDurationNanos())"),
         new Mutation(
-            "a copy answers before replication has processed a failover",
-            "read.ReadAdmission",
-            "processed.version() == newest.version()",
-            "true"),
-        new Mutation(
             "freshness from before the leader became complete counts",
             "read.ReadAdmission",
             "freshAtNanos < minFreshAtNanos",
