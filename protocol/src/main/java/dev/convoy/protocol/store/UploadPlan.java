@@ -4,7 +4,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.RecordCommit;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * if the base and the discarded generation are still current.
  */
 public final class UploadPlan {
-  private final ClusterInfo cluster;
   private final ShardPlacement base;
   private final String directory;
   private final long minUnreferencedGeneration;
@@ -33,7 +31,6 @@ public final class UploadPlan {
   private boolean mayHaveForgottenCommit;
 
   private UploadPlan(ClusterState state, ShardPlacement base, long firstAttemptVersion) {
-    cluster = state.cluster();
     this.base = base;
     directory = ObjectKey.formatShardDirectory(state.cluster(), ShardId.fromKey(base.getKey()));
     minUnreferencedGeneration =

@@ -161,7 +161,6 @@ public final class OutstandingTails {
   }
 
   public static boolean mayChangeDocuments(ClusterInfo cluster, IndexInfo index) {
-    return Leadership.isLeader(cluster)
-        && (awaitsFormerLeader(cluster) || (index.getMergePending()));
+    return Leadership.isLeader(cluster) && (awaitsFormerLeader(cluster) || index.getMergePending());
   }
 }

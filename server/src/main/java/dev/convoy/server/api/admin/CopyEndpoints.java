@@ -138,7 +138,6 @@ final class CopyEndpoints {
   }
 
   private CompletableFuture<RestResponse> getErasure(RestRequest request) {
-    ClusterState state = metadata.getState();
     CompletableFuture<ObjectNode> report =
         copies
             .run(
