@@ -167,3 +167,55 @@ What it showed:
 5. **A health check cost 2 to 4 s of an I/O thread** with 160,000 copies. The drivers polled it after each generation, so the preload took 19 minutes. It now runs on another thread, and still takes time for each shard.
 
 The run cost 294 core-hours.
+
+## Fourth run: 43ebf3df, on the same layout
+
+The question: with [budgeted hedges and incremental shard lists](shard-positions.md), separate I/O threads for searches, group commit and an unblocked relief, do 60 + 60 + 60 nodes take the load?
+
+**The workload was lighter than planned.** `_forcemerge` reported failed shards twice in a row on three drivers, which ends them. They were replaced by drivers with 8 generations. So a quarter of the searches went to 168 generations,
+while the clusters held about 62,000 shards. The JVMs had not been restarted, and the hosts took less time. The run therefore does not isolate the gain of the changes.
+
+**No answer was wrong in 9.4 million searches, and every region counted the acknowledged events** after a power loss in one zone and a failover. 592,000 events and 936,000 searches failed; the logged ones got 429. **The latency limits were missed.**
+
+| Two minutes before the faults, with a rollover and sealing | Limit of the hardware | Measured | Requirement |
+|---|---|---|---|
+| Events per second | | 300,000 | 300,000 |
+| Searches answered per second | | 22,000. The 168 generations got 5,800 of 6,250 | 25,000 |
+| Acknowledgement, p50 on the nodes; p99 of 5 s, median and range, ms | 22; 74, as in the second run | 45; 190, 78-1,400 | p99 100 |
+| Search, likewise, ms | 7; 39 | 15; 1,500, 900-27,000 with the drivers' queues | p99 50 |
+| Staleness, p99 of 5 s, s | 0.17 | 8, 1.6-34 | 1 |
+| 100 rollovers of one driver, s | | 0.4-0.9 | 2 for 400 |
+| CPU per event at home, and in east, us | 30 for three regions | 84, 152 | |
+
+While only the driver with 168 generations ran, at a quarter of the load, p99 was 78-231 ms to acknowledge, 55-74 ms to search, and under 1 s of staleness.
+
+| Per attempt of a search | Third run | Fourth run |
+|---|---|---|
+| Remote requests | 5.6 | 1.8 |
+| Hedges, and second tries | 1.05, 0.5 | 0.05, 0.004 |
+| Restarts on a search thread | 0.95 | 0.02 |
+| Shards checked, and opened | 64, 9.3 | 5.9, 5.6 |
+
+| Machines | Count | Computing: p50, p90, max | Sending | Disk | Stolen | Idle | Queued |
+|---|---|---|---|---|---|---|---|
+| Home primaries | 20 | 29, 47, 49 | 17 | 3 | 5 | 42 | 47 |
+| Other home nodes | 40 | 13, 20, 25 | 12 | 4 | 11 | 62 | 8 |
+| East nodes with written copies | 46 | 41, 55, 60 | 19 | 0 | 8 | 30 | 148 |
+| Other east nodes | 14 | 15, 25, 48 | 14 | 0 | 19 | 48 | 34 |
+
+| Fault, at the whole load | Result | Requirement |
+|---|---|---|
+| Power loss in a zone, and its restart 20 s later | Writes slowed for 10 s and caught up in 20 s. About 55 s after the loss they fell to half the rate, until the next fault; not traced | Nothing lost |
+| Home cut off | East led after 18 s, and acknowledged after 20-25 s. It reached 170,000-260,000 events/s after 55 s | The whole load in 20 s |
+| Home back after 80 s | Reads were complete after 30 s. One driver's writes fell to 3-55% of their rate until the load ended, 48 s later | |
+
+### What stands in the way, worst first
+
+1. **A few follower nodes are saturated while others are idle.** Five of 60 had under 8% idle time, and six had 60% or more and almost no shard to search. Those five spent 0.45-0.6 cores on searches and lost 12-16% to their hosts.
+   That they set the p99 and the staleness is likely; neither was broken down by node. Why search replicas and primary selection did not move their load was not traced. Searches took half of the region's process time, about 1.9 ms each.
+2. **A search opens 5.6 shards.** Each rollover and each split of a stream adds unfrozen shards that no term directory covers yet. This is read from the counters, and not traced.
+3. **A promoted follower has no CPU time for the writes.** Home needs 84 us per event, or 25 cores, and east had about 41 idle, mostly on nodes that were not primaries. Searches do not yield enough to writes.
+4. **Each bulk waits for 12 primaries:** 14 ms for one at p50, and 29 for the slowest. On these hosts no p99 under about 74 ms is possible.
+5. **A node can be silent for 5 s during a `_forcemerge` of thousands of copies.** One that was examined had half of its CPU time idle, and no long collection. A blocked I/O thread is suspected.
+
+The preload took ten minutes. The run cost 188 core-hours.
