@@ -85,7 +85,7 @@ a directory. Its keys depend only on the restore, so two nodes may copy one shar
 
 ## Tests
 
-`bin/simulate --undelete` deletes, restores and purges under node, store and region faults: 700 of 700 seeds passed. `UndeleteMutationTest` plants four bugs. Random seeds rarely reach the second copy of a generation, so `RestoresTest` has that case.
+`bin/simulate --undelete` deletes, restores and purges under node, store and region faults: 700 of 700 seeds passed. With local snapshots and the fix of [undelete-10](bugs/undelete-10-mirrored-deletion-drops-tail.md), 4,000 of 4,000 from 155,600,000 did; the code before it had passed 3,000 too. `UndeleteMutationTest` plants four bugs. Random seeds rarely reach the second copy of a generation, so `RestoresTest` has that case.
 `UndeleteAcrossRegionsTest` has the issue's first goal, `UndeleteTest` restarts, outages, damage and erasure, and `UndeleteWithoutStoreTest` the local copies.
 Every third seed uses those. Its regions keep their stores for the other indices, so only the system test has a cluster without any.
 

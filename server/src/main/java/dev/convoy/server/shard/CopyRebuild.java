@@ -303,8 +303,8 @@ final class CopyRebuild implements RebuildHost {
     }
     ClusterState state = context.metadata.getState();
     List<String> addresses =
-        Stream.ofNullable(state.shards().get(source))
-            .flatMap(placement -> Quorum.listHolders(placement).stream())
+        Quorum.listHolders(state.shards().getOrDefault(source, ShardPlacement.getDefaultInstance()))
+            .stream()
             .flatMap(holder -> Stream.ofNullable(state.nodes().get(holder)))
             .filter(NodeInfo::getAlive)
             .map(NodeInfo::getTransportAddress)

@@ -12,8 +12,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reports stored commits that lack an object, so that their primaries upload them again. A shard
@@ -22,7 +20,6 @@ import org.slf4j.LoggerFactory;
 final class CommitVerifier {
   static final int MAX_SHARDS_PER_RUN = 10;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(CommitVerifier.class);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
 
   private final StoreControl control;

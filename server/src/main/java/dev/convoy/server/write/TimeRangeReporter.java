@@ -94,10 +94,10 @@ public final class TimeRangeReporter implements Closeable {
         unfinishedUuids.remove(index.getUuid());
       }
     }
-    schedulePass(state);
+    schedulePass();
   }
 
-  private void schedulePass(ClusterState state) {
+  private void schedulePass() {
     if (!unfinishedUuids.isEmpty() && isPassScheduled.compareAndSet(false, true)) {
       var _ = thread.schedule(this::runPass, PASS_DELAY.toNanos(), TimeUnit.NANOSECONDS);
     }
@@ -116,7 +116,7 @@ public final class TimeRangeReporter implements Closeable {
     } finally {
       barriers.values().removeIf(CompletableFuture::isDone);
       isPassScheduled.set(false);
-      schedulePass(metadata.getState());
+      schedulePass();
     }
   }
 
