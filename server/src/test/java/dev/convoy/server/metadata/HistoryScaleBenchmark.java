@@ -286,9 +286,12 @@ class HistoryScaleBenchmark {
     System.out.printf(
         "MEASURED after a lookup of every entry, which took %d ms: %d MB%n",
         elapsedMillis, (measureHeapBytes() - emptyBytes) / 1_000_000);
-    // The baseline emptyBytes includes the snapshot.
-    Reference.reachabilityFence(snapshot);
-    assertThat(copy.toSnapshot().equals(state.toSnapshot())).isTrue();
+    try {
+      assertThat(copy.toSnapshot().equals(state.toSnapshot())).isTrue();
+    } finally {
+      // The baseline emptyBytes includes the snapshot.
+      Reference.reachabilityFence(snapshot);
+    }
   }
 
   private static long measureHeapBytes() {

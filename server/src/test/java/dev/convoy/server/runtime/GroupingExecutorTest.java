@@ -41,7 +41,7 @@ class GroupingExecutorTest {
     var _ = submitTask(executor, "b");
     Thread worker = Thread.ofPlatform().start(workerTasks.remove());
     while (worker.isAlive() && worker.getState() != Thread.State.TIMED_WAITING) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
     var _ = submitTask(executor, "c");
     assertThat(events).containsExactly("a", "end");

@@ -20,9 +20,9 @@ class LoadBalancerTest {
   private static final URI EAST = URI.create("node:east");
   private static final Request BULK =
       Request.ofJson(HttpMethod.POST, "/_bulk", "", Duration.ofHours(1));
-  private static final IOException NOT_WRITABLE = new HttpStatusException(503, "");
+  private final IOException notWritable = new HttpStatusException(503, "");
 
-  private final Map<URI, IOException> checkFailures = new HashMap<>(Map.of(EAST, NOT_WRITABLE));
+  private final Map<URI, IOException> checkFailures = new HashMap<>(Map.of(EAST, notWritable));
   private final List<URI> bulkTargets = new ArrayList<>();
 
   @AutoClose
@@ -32,7 +32,7 @@ class LoadBalancerTest {
   void writesWaitForTheNextWritableRegion() {
     checkNodes(1);
     assertThat(balancer.sendWrite(1, BULK)).isNotDone();
-    checkFailures.put(HOME, NOT_WRITABLE);
+    checkFailures.put(HOME, notWritable);
     checkNodes(1);
     assertThat(balancer.sendWrite(2, BULK)).isNotDone();
     assertThat(bulkTargets).containsExactly(HOME);
@@ -60,7 +60,7 @@ class LoadBalancerTest {
   void writeToUnwritableNodeWaitsForItsResponse() {
     checkNodes(1);
     CompletableFuture<byte[]> write = balancer.sendWrite(0, BULK);
-    checkFailures.put(HOME, NOT_WRITABLE);
+    checkFailures.put(HOME, notWritable);
     checkNodes(LoadBalancer.MAX_UNANSWERED_CHECKS);
     assertThat(write).isNotDone();
   }
