@@ -9,7 +9,20 @@ The goal was 0.75 times that commit's cost.
 ## The measurement
 
 `convoy bench --steady-state` takes whole generations to their seal, and fits a line through a large and a nearly empty one. [Performance](../docs/performance.md#steady-state) has the results.
-The goal is missed: `ac86830f` costs 0.90 times as much as `43a9ebe2`. [Packing once](packed-frames.md) and sealing from the log's variables came after that commit.
+The goal is missed: `d25e1549` costs 0.82 times as much as `43a9ebe2`, by the medians of three alternating runs.
+
+| Runs in order, with a warm-up of 45 s and 35 s of load | `43a9ebe2` | `d25e1549` |
+|---|---|---|
+| Total without the fixed cost, us per event | 245, 257, 251 | 207, 198, 221 |
+| During the load | 169, 180, 177 | 137, 136, 158 |
+| Compiler threads | 24, 26, 24 | 30, 30, 34 |
+| A search alone, us | 727, 718, 676 | 535, 454, 430 |
+| p99 search in the first 5 s, ms | 470, 414, 494 | 852, 932, 1,120 |
+| The same from 10 to 15 s | 8, 10, 12 | 8, 8, 20 |
+| Idle millicores per node, controllers included | 45, 46, 45 | 43, 46, 50 |
+
+The first 5 s got worse for searches, and 285 failed in the last run. The cause was not isolated; searches of cold sealed files on the I/O threads are a suspect.
+An earlier series, with a warm-up of 50 s and 45 s of load, gave `ac86830f` a ratio of 0.90:
 
 | Runs in order, us per event | `43a9ebe2` | `ac86830f` |
 |---|---|---|
