@@ -224,3 +224,8 @@ Two regions of three four-core machines had CUBIC, an MTU of 1,500, a round trip
 | p99 until searchable on the follower, two runs of 90 s | 719 and 708 ms |
 | Catching up after following was paused for five minutes, one run | About 115 s |
 | One node's reads from the other region's store, two runs | 21.6 and 23.5 MB/s |
+
+## The README's comparison of 0.2.0
+
+Nine copies in three regions and 16 streams, from the table under [One machine](#one-machine): 107-124 us per event, plus 49-55 us of deferred flushes and sealing, against OpenSearch's 1,084 us.
+OpenSearch's deferred work was not counted, and the two had different rates.

@@ -118,3 +118,5 @@ At 8ab20875, `--freeze` passed 300 seeds from 153,010,000, and the default mode 
 
 **The mutant *a copy answers before replication has processed a failover* was removed,** which weakens the check. It survived over 500 seeds with region faults, and every script. The rule that voids freshness from before
 the leader became complete probably hides it, and the seeds below level 3, which lacked that rule, are gone. That is a guess. `UnprocessedFailoverTest` tests the rule directly, but does not show that it is needed.
+
+At 8cfc7491, `--local` passed 5,000 seeds from 158.4M. The default mode failed [one](bugs/retention-3-merged-generation-keeps-shorter-policy.md) of 5,000 from 158.3M.
