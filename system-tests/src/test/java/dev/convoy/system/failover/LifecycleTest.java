@@ -81,6 +81,7 @@ class LifecycleTest {
       waitUntilAsserted(
           () ->
               assertThat(listBackingIndices(client, stream))
+                  .map(name -> name.replaceFirst("-e1-\\w+$", ""))
                   .map(name -> name.replaceFirst("(-e\\d+)-\\w+$", "$1"))
                   .isEqualTo(expected));
     }

@@ -253,16 +253,12 @@ public record ReadDispatcher(
               if (outcome.failures().isEmpty()
                   || attempt.budget.isCancelled()
                   || SearchBudget.isExhaustion(outcome.failures().getFirst().error())
-                  || (isOverload(outcome.failures().getFirst().error())
+                  || (outcome.failures().getFirst().error().isResourceExhausted()
                       && !selector.retryBudget.tryAcquireRetry())) {
                 return CompletableFuture.completedFuture(outcome);
               }
               return failOver(attempt, node, request, outcome.attachToSets(request.sets()));
             });
-  }
-
-  private static boolean isOverload(ConvoyException error) {
-    return error.getStatus() == 429;
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> failOver(

@@ -286,8 +286,10 @@ class LookupCostTest {
     // Each read has at most the write index, the individual shards and the shard with the hit.
     assertThat(countSinceReset(Counter.ROUTED_SHARDS))
         .isLessThanOrEqualTo((1 + individualCount) * dispatchCount);
+    // A hedged read of the previous search may still run after the reset.
+    long readCount = dispatchCount + countSinceReset(Counter.RESTARTS) + 1;
     assertThat(countSinceReset(Counter.CHECKED_SHARDS))
-        .isBetween(2L, (2 + individualCount) * (dispatchCount + countSinceReset(Counter.RESTARTS)))
+        .isBetween(2L, (2 + individualCount) * readCount)
         .isGreaterThanOrEqualTo(countSinceReset(Counter.OPENED_SHARDS));
   }
 
