@@ -42,16 +42,9 @@ record RegionSetup(ClusterManifest manifest, ProcessSupervisor supervisor) {
     }
     // With two regions a majority would need both, so the follower could stop the leader.
     if (manifest.regions().size() > 2) {
-      // A follower's first grant can begin an incarnation at home. After the group's first catalog
-      // change, that would add a suffix to the names of backing indices.
-      waitUntilReadsAreComplete();
       Map<String, List<String>> group = Map.of("clusters", manifest.layout().listRegions());
       manifest.regions().forEach(region -> region.createClient().put("/_failover/group", group));
     }
-    waitUntilReadsAreComplete();
-  }
-
-  private void waitUntilReadsAreComplete() {
     // Home is last: it needs a follower's grant only once that follower has joined.
     manifest
         .listNodes()
