@@ -12,6 +12,7 @@ import dev.convoy.cli.bench.oracle.WriteLedger;
 import dev.convoy.cli.bench.workload.Workload;
 import dev.convoy.model.Json;
 import io.netty.handler.codec.http.HttpMethod;
+import java.io.PrintStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +29,8 @@ import tools.jackson.databind.JsonNode;
 record StreamAdministration(LoadClient client, Topology topology, Workload workload) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(20);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration SEAL_RETRY_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration SEAL_RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration COUNT_INTERVAL = Duration.ofMillis(500);
   private static final int CONCURRENT_CREATIONS = 8;
   private static final int CONCURRENTLY_COUNTED_STREAMS = 32;
@@ -75,13 +79,31 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
         topology.regions().subList(writeRegions.size(), topology.regions().size()), "/_forcemerge");
   }
 
-  /** Tries twice, so that one silent node among hundreds does not discard a long preload. */
+  /** Retries, so that one silent node among hundreds does not discard a long preload. */
   void sealPreloadedStreams() {
-    try {
-      sealStreams();
-    } catch (IllegalStateException failure) {
-      System.err.println("Sealing again: " + failure.getMessage());
-      sealStreams();
+    retryUntilTimeout(this::sealStreams, SEAL_RETRY_TIMEOUT, SEAL_RETRY_INTERVAL, System.err);
+  }
+
+  /**
+   * Runs {@code request} until it succeeds, and reports each retry to {@code log}. Rethrows the
+   * last failure once {@code timeout} has elapsed since the first one.
+   */
+  static void retryUntilTimeout(
+      Runnable request, Duration timeout, Duration interval, PrintStream log) {
+    long deadlineNanos = 0;
+    for (int attempt = 1; ; attempt++) {
+      try {
+        request.run();
+        return;
+      } catch (IllegalStateException | CompletionException failure) {
+        if (attempt == 1) {
+          deadlineNanos = System.nanoTime() + timeout.toNanos();
+        } else if (System.nanoTime() - deadlineNanos >= 0) {
+          throw failure;
+        }
+        log.println("Retrying after attempt " + attempt + ": " + failure.getMessage());
+        RequestScheduler.sleepUntil(System.nanoTime() + interval.toNanos());
+      }
     }
   }
 
