@@ -109,6 +109,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     return queuedBytes.get();
   }
 
+  /** Returns whether a byte arrived after this end's last write. */
+  final boolean hasUnansweredInput() {
+    return monitor.hasUnansweredInput();
+  }
+
   /** Returns null until the handshake has completed. */
   final @Nullable Peer getPeer() {
     return peer;
@@ -192,10 +197,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     return duration.dividedBy(TICK_INTERVAL);
   }
 
-  /** All connections tick at multiples of the interval, so that they share one wake-up. */
+  /** All connections of a transport tick together, so that they share one wake-up. */
   private void startTimer() {
     long intervalNanos = TICK_INTERVAL.toNanos();
-    long phaseNanos = Math.floorMod(System.nanoTime() + intervalNanos / 2, intervalNanos);
+    long elapsedNanos = System.nanoTime() - transport.tickOriginNanos;
+    long phaseNanos = Math.floorMod(elapsedNanos + intervalNanos / 2, intervalNanos);
     timer =
         eventLoop.schedule(this::runTick, intervalNanos * 3 / 2 - phaseNanos, TimeUnit.NANOSECONDS);
   }

@@ -13,7 +13,6 @@ final class InboundConnection extends Connection {
   private static final long MAX_QUEUED_BYTES = 2L * NettyTransport.MAX_PAYLOAD_BYTES;
 
   private int ticksWithoutInput;
-  private boolean wroteSinceTick;
   private @Nullable StripeReceiver stripe;
   private long stripeId;
   private boolean isExtraLane;
@@ -57,16 +56,15 @@ final class InboundConnection extends Connection {
     ticksWithoutInput = received ? 0 : ticksWithoutInput + 1;
     if (ticksWithoutInput > (getPeer() == null ? HANDSHAKE_TIMEOUT_TICKS : IDLE_TIMEOUT_TICKS)) {
       close("read timeout");
-    } else if (received && !wroteSinceTick) {
+    } else if (received && hasUnansweredInput()) {
       // Acknowledges bytes, not frames: a large frame on a slow link must not look like a failure.
+      // An earlier write of this tick does not count: the peer may have read it before it sent.
       enqueue(Frame.PING);
     }
-    wroteSinceTick = false;
   }
 
   @Override
   boolean prepareWrite(Frame frame) {
-    wroteSinceTick |= frame.type() != Frame.Type.PING;
     return true;
   }
 

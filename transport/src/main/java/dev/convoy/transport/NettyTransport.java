@@ -51,6 +51,9 @@ public final class NettyTransport implements Transport, Closeable {
 
   final Map<StripeReceiver.Key, StripeReceiver> inboundStripes = new ConcurrentHashMap<>();
 
+  /** Differs between the nodes of one machine, whose ticks are thus as unaligned as in a fleet. */
+  final long tickOriginNanos = System.nanoTime();
+
   private final TransportSettings settings;
   private final EventLoopGroup eventLoops;
   private final EventLoop localEventLoop;

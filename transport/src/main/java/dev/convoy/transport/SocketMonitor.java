@@ -10,6 +10,7 @@ import io.netty.channel.ChannelPromise;
 final class SocketMonitor extends ChannelDuplexHandler {
   private Counter counter = new Counter();
   private boolean received;
+  private boolean hasUnansweredInput;
 
   /** Moves the bytes so far, and all later ones, to the counter that the handshake identified. */
   void assignCounter(Counter linkCounter) {
@@ -30,9 +31,15 @@ final class SocketMonitor extends ChannelDuplexHandler {
     return result;
   }
 
+  /** Returns whether a byte arrived after the last write. */
+  boolean hasUnansweredInput() {
+    return hasUnansweredInput;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     received = true;
+    hasUnansweredInput = true;
     counter.receivedBytes().add(((ByteBuf) message).readableBytes());
     context.fireChannelRead(message);
   }
@@ -40,7 +47,10 @@ final class SocketMonitor extends ChannelDuplexHandler {
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
       throws Exception {
-    counter.sentBytes().add(((ByteBuf) message).readableBytes());
+    int byteCount = ((ByteBuf) message).readableBytes();
+    // TLS writes empty buffers, which the peer does not see.
+    hasUnansweredInput &= byteCount == 0;
+    counter.sentBytes().add(byteCount);
     super.write(context, message, promise);
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -280,6 +281,30 @@ class NettyTransportTest {
       slowResponse.complete(PAYLOAD);
       assertThat(longPoll.join()).isEqualTo(PAYLOAD);
     }
+  }
+
+  @Test
+  void slowRequestThatFollowsAResponseKeepsItsConnection() throws IOException {
+    server.registerRequestHandler(
+        Action.GET,
+        (_, payload) ->
+            new CompletableFuture<byte[]>().completeOnTimeout(payload, 7, TimeUnit.SECONDS));
+    // For some clients, a tick of their own and none of the server separates the two requests.
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      NettyTransport sender = startTransport("home", "a", 0, null);
+      responses.add(
+          sender
+              .request(address, Action.SEARCH, PAYLOAD, TIMEOUT)
+              .thenComposeAsync(
+                  _ -> sender.request(address, Action.SEARCH, PAYLOAD, TIMEOUT),
+                  CompletableFuture.delayedExecutor(1300 + 25 * count, TimeUnit.MILLISECONDS))
+              .thenComposeAsync(
+                  _ -> sender.request(address, Action.GET, PAYLOAD, TIMEOUT),
+                  CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS)));
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(25));
+    }
+    responses.forEach(response -> assertThat(response.join()).isEqualTo(PAYLOAD));
   }
 
   @Test
