@@ -97,8 +97,10 @@ No run lost a write. These runs had a failover group and no restore, since level
 **The cost.** The simulator's upgrade now goes from level 3 to 4, so it no longer produces the data of levels 1 and 2 that merges must still understand. Unit tests, `ReleasedDataTest` and `UpgradeWithStop` cover that data.
 Six scripts and one system test of mixed clusters were deleted with the code that they tested.
 
-## Unexplained suffixes in the first epoch
+## Suffixes in the first epoch
 
-After the deletion of the levels below 3, among other changes, five tests found names such as `.ds-events-000001-e1-6tqwha15` on a fresh leader with followers. The cause is not known, and the rate was not compared with 0.3.0.
-The guess was that a follower's higher incarnation reaches the leader after its first catalog change. Waiting for the followers' grants before forming the group did not prevent it, and was reverted.
-`FrozenGenerationTest`, `FailoverRetryTest`, `RunbookTest`, `LifecycleTest` and `TailRecoveryTest` now accept such names, so they no longer detect this possible regression.
+After the deletion of the levels below 3, five tests found names such as `.ds-events-000001-e1-6tqwha15` on a fresh leader with followers: 1 of 3 local clusters, against 0 of 3 on 0.3.0.
+The first guess blamed that deletion, and the second the order of forming the group. Waiting for the followers' grants did not help, and the five tests were changed to accept such names, which hid a regression.
+
+The cause was the rule that makes deletions final. It began a branch's first change as soon as the leader had a possible successor. A joiner's higher incarnation then began a second branch, and a catalog with marks of two branches names with a suffix.
+A catalog without marks has no deletions, so the rule now waits for the first change. 12 of 12 local clusters had plain names, the five tests are strict again, and `FirstBranchNamesTest` fails without the fix.

@@ -81,7 +81,6 @@ class LifecycleTest {
       waitUntilAsserted(
           () ->
               assertThat(listBackingIndices(client, stream))
-                  .map(name -> name.replaceFirst("-e1-\\w+$", ""))
                   .map(name -> name.replaceFirst("(-e\\d+)-\\w+$", "$1"))
                   .isEqualTo(expected));
     }

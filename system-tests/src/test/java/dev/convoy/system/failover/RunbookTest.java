@@ -64,7 +64,7 @@ class RunbookTest {
     control.start("home");
     waitUntilCountedEverywhere("events-*", 122);
     assertThat(listBackingIndices(home, "events-a"))
-        .map(name -> name.replaceFirst("-e1-\\w+$", "").replaceFirst("-e2-\\w+$", "-e2"))
+        .map(name -> name.replaceFirst("-e2-\\w+$", "-e2"))
         .containsExactly(".ds-events-a-000001", ".ds-events-a-000002", ".ds-events-a-000002-e2");
     home.put(
         "/_cluster/settings", Map.of("persistent", Map.of("cluster.follower_writes", "reject")));

@@ -77,13 +77,8 @@ class FailoverRetryTest {
   /** Generations outside the retry window change their role after the promotion has returned. */
   @Test
   void oldestGenerationTakesWritesRightAfterAPromotionAndRecoversItsTail() {
+    String oldestIndex = "/.ds-events-000001/_doc/";
     home.createStream();
-    String oldestName =
-        home.client()
-            .get("/_data_stream/events")
-            .requiredAt("/data_streams/0/indices/0/index_name")
-            .asString();
-    String oldestIndex = "/" + oldestName + "/_doc/";
     home.writeAll("create", "a=a", "b=b", "c=c", "d=d");
     IntStream.range(0, 15).forEach(_ -> home.rollOver());
     east.waitUntilContains("*", "a", "b", "c", "d");

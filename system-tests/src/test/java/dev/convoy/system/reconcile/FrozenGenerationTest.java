@@ -15,12 +15,12 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class FrozenGenerationTest {
+  private static final String OLDEST_INDEX = "/.ds-events-000001";
 
   @RegisterExtension final TestCluster cluster = new TestCluster(2, 1);
   private LocalCluster control;
   private Documents home;
   private Documents east;
-  private String oldestIndexPath;
 
   @BeforeEach
   void freezeThreeGenerations() {
@@ -32,13 +32,6 @@ class FrozenGenerationTest {
             "/_cluster/settings",
             "{\"persistent\": {\"cluster.generation.freeze_delay\": \"2s\"}}");
     home.createStream();
-    // The name has a suffix if the leader has already merged the follower's catalog.
-    oldestIndexPath =
-        "/"
-            + home.client()
-                .get("/_data_stream/events")
-                .requiredAt("/data_streams/0/indices/0/index_name")
-                .asString();
     home.writeAll("create", "a=a", "b=b", "c=c");
     IntStream.range(0, 3).forEach(_ -> home.rollOver());
     waitUntilFrozen(3);
@@ -47,16 +40,15 @@ class FrozenGenerationTest {
   @Test
   void lateWritesAndCompactionUnfreezeAGenerationAndReachTheFollower() {
     assertThat(countFresh(east)).isEqualTo(3);
-    assertThat(home.client().get(oldestIndexPath + "/_doc/a").required("found").asBoolean())
-        .isTrue();
-    home.client().delete(oldestIndexPath + "/_doc/a");
+    assertThat(home.client().get(OLDEST_INDEX + "/_doc/a").required("found").asBoolean()).isTrue();
+    home.client().delete(OLDEST_INDEX + "/_doc/a");
     assertThat(countFresh(east)).isEqualTo(2);
     waitUntilFrozen(3);
 
     assertThat(home.sendBulk("create", List.of("b=b"))).containsExactly(409);
     waitUntilFrozen(3);
 
-    home.client().post(oldestIndexPath + "/_forcemerge", null);
+    home.client().post(OLDEST_INDEX + "/_forcemerge", null);
     for (Documents region : List.of(home, east)) {
       waitUntilAsserted(
           () ->
@@ -91,14 +83,14 @@ class FrozenGenerationTest {
     waitUntilAsserted(() -> assertThat(countFresh(home)).isEqualTo(3));
     waitUntilFrozen(3);
 
-    east.client().delete(oldestIndexPath + "/_doc/a");
+    east.client().delete(OLDEST_INDEX + "/_doc/a");
     assertThat(countFresh(home)).isEqualTo(2);
   }
 
   @Test
   void tailInAGenerationThatTheSuccessorHasFrozenIsMerged() {
     control.partition("home", "east");
-    home.client().delete(oldestIndexPath + "/_doc/a");
+    home.client().delete(OLDEST_INDEX + "/_doc/a");
     east.client().post("/_failover/promote", null);
     control.heal();
 

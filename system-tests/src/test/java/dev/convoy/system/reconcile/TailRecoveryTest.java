@@ -62,14 +62,7 @@ class TailRecoveryTest {
     // West learns of the new index but gets none of its operations. Without the wait, it may
     // do so during resume_follow, or not at all.
     if (awaitRollover) {
-      waitUntilAsserted(
-          () ->
-              assertThat(
-                      cluster
-                          .getClient("west")
-                          .get("/_data_stream/events")
-                          .findValues("index_name"))
-                  .hasSize(2));
+      waitUntilAsserted(() -> cluster.getClient("west").get("/.ds-events-000002/_settings"));
     }
     getEvents("home").writeAll("create", "adopted=adopted", "adopted-retried=adopted and retried");
     getOrders("home").writeAll("index", "1=order 1 by home", "2=order 2 by home", "=order by home");

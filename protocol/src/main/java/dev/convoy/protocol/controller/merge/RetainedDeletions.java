@@ -264,13 +264,15 @@ public final class RetainedDeletions {
   /**
    * The leader has no entry of a deleted index that it never had, or has removed as a follower. A
    * member that has mirrored any change of the current branch knows of those deletions, so the
-   * branch needs one.
+   * branch needs one. A catalog without marks has no deletions, and stays unchanged: a mark from
+   * before a joiner's incarnation would give every backing index a suffix.
    */
   private static void markFinalIfDue(Transaction transaction, boolean hasVoidableDeletion) {
     ClusterInfo cluster = transaction.getCluster();
     if (!Leadership.isLeader(cluster)
         || !Capability.RETAINED_TAILS.isActive(cluster)
         || cluster.getCatalog().getFinalDeletionsEpoch() == cluster.getEpoch()
+        || (cluster.getCatalog().getSeenVersionsCount() == 0 && !hasVoidableDeletion)
         || listPossibleSuccessors(cluster).isEmpty()) {
       return;
     }
