@@ -1,9 +1,19 @@
-# reunion-1: a replaced version is visible after the delete of its successor
+# reunion-1: the checker takes a displaced and deleted put for the final one
 
-Status: suspected
+Status: dismissed
 
-- **Found by** the simulator: seed 155700612 of `--reunions` at 21d16710, 1 of 1,000, fails `DOCUMENTS_ARE_SEQUENTIAL`.
-- **Trace.** West leads, and east and home each write id 5 in an unfollowed copy of the index. West writes it at 53.8 s, in a branch that orders before east's write of 47.6 s. Forced promotions join the copies.
-  East unfollows again and deletes the id at 64.0 s, before a join with west's copy. In the end west's version is visible.
-- **Probably** the documented rule that a delete from before a promotion removes only the versions that its copy had seen, while the checker counts west's version as replaced by east's. The index is never deleted or retained.
-- **Not checked.** Whether east had seen west's version, and whether the seed fails on earlier commits. It needs `force` with unfollowed indices.
+- **Found by** the simulator: seed 155700612 of `--reunions` at 21d16710, 1 of 1,000, fails `DOCUMENTS_ARE_SEQUENTIAL`. Kind: checker error.
+- **Trace.** West leads, and east and home have unfollowed the index. The branches order west, east, home.
+
+  | Time | Event on id 5 |
+  |---|---|
+  | 47.6 s, 51.9 s, 53.8 s | East, home and west each put a version |
+  | 59.4 s | Home is promoted by force and joins east's copy. Home's version displaces east's. West's tail does not arrive |
+  | 64.0 s | East follows home, unfollows again, and deletes home's version. Its marks cover east's put, and only 15 of the 19 operations up to west's |
+  | 67.2 s | East is promoted by force and joins west's copy. West's version becomes visible |
+
+- **The promise** is in `docs/catalog.md`: a delete from before the promotion removes only versions that its copy had seen. East had not seen west's version, so the product is right.
+- **The error.** `LocalDataChecker.checkOrder` required east's put to prevail over west's, because no request had replaced it: a join had displaced it, and the delete found only the displacing version.
+- **Correction.** A put is not final against a visible version if a delete in a separate copy had seen the put, and had not seen that version. With this alone, the seed passes at 21d16710.
+  If the delete had seen the visible version too, the check is unchanged.
+- **Test.** `SeparateDeletesTest.deleteSparesAnUnseenVersionThatPrecedesADisplacedOne` runs the sequence on real indices.

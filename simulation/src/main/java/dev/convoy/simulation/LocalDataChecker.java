@@ -409,7 +409,9 @@ final class LocalDataChecker {
       boolean isOffered = getEntryEpoch(other) == Long.MAX_VALUE;
       boolean isFinalPut =
           !other.getSource().isEmpty()
-              && writes.stream().noneMatch(later -> mayReplace(later, other));
+              && writes.stream()
+                  .noneMatch(
+                      later -> mayReplace(later, other) || deletesSeparately(later, other, write));
       boolean isLater =
           isFinalPut
               ? other.hasSeen(write)
@@ -419,6 +421,18 @@ final class LocalDataChecker {
       Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
           !isLater, () -> "%s is visible after %s".formatted(write, other));
     }
+  }
+
+  /**
+   * Returns whether {@code delete} is one in a separate copy that removes {@code seen} and spares
+   * {@code unseen}. A join may have displaced {@code seen} before, so that no request replaced it.
+   */
+  private boolean deletesSeparately(Write delete, Write seen, Write unseen) {
+    return delete.id.equals(seen.id)
+        && delete.getSource().isEmpty()
+        && precedesUnion(delete)
+        && delete.hasSeen(seen)
+        && !delete.hasSeen(unseen);
   }
 
   /** Returns whether {@code other}, or a delete after it in its copy, spares {@code write}. */

@@ -167,6 +167,29 @@ class SeparateDeletesTest extends ThreeRegionTestCase {
     assertThat(home.findSource("id")).isEqualTo("{'v':1}");
   }
 
+  @Test
+  void deleteSparesAnUnseenVersionThatPrecedesADisplacedOne() throws IOException {
+    west.follow(home, ALL_RECORDS);
+    home.write(INDEX, "id", "{'home':1}");
+    east.startEpoch(2);
+    east.write(INDEX, "id", "{'east':1}");
+    west.startEpoch(3);
+    west.write(INDEX, "id", "{'west':1}");
+    west.startEpoch(4);
+    west.setSeparateUntil(4);
+    west.importTail(east);
+    east.follow(west, ALL_RECORDS);
+    east.startEpoch(5);
+    east.write(DELETE, "id", "");
+    east.startEpoch(6);
+    east.setSeparateUntil(6);
+
+    east.importTail(home);
+
+    assertThat(west.listConflicts()).containsExactly("id{'east':1}");
+    assertThat(east.findSource("id")).isEqualTo("{'home':1}");
+  }
+
   /** A put replaces home's version. An update joins it, into a version that east has not seen. */
   @ParameterizedTest
   @CsvSource(
