@@ -102,3 +102,10 @@ By itself, the result cache took a timeline by type from 6.0 to 3.1 ms, and hour
 - Starting slices by the shards' document count would have started threads for lookups. A search now runs alone for 250 us first.
 - Slices multiply the heap, so idle cores could have turned an answer into a 429. A pass or shard that runs out of heap beside others is repeated alone.
 - On cores that other processes use, slices wait for their slowest thread. The node sees only its own CPU time.
+
+## What a node caches
+
+A node caches the aggregations of each flushed, unchanged shard, and each segment's match counts for `track_total_hits`. The key ignores a range on `@timestamp`
+as far as it covers the shard, so a sliding window reuses every generation but the first and the last. Aggregations that mention `now` are not cached.
+`request_cache=false` bypasses both caches. A node also keeps merged term dictionaries, hashes of terms, offsets of arrays and bit sets of deletions, which no request
+turns off. All share [one limit](../docs/limits.md#heap-budgets), last at most an hour, and never outlive a compaction or the removal of their shard.

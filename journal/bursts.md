@@ -56,3 +56,14 @@ regular rollover. The history had been loaded in the preceding minutes of runnin
 | A primary without spare CPU time for a second sends followers unpacked frames for 10 s | 0.15-0.19 cores on the three busiest (calculated from their packers), for about 75 B per event meanwhile |
 
 None of them has run on a fleet. More than 12 groups would need no further shards, but the last release sizes arrays for 12, and each further group costs about 1.5 cores for its requests (calculated).
+
+## The thresholds
+
+A stream that is being written also rolls over in these cases, at most once in ten minutes:
+
+- Another stream of its group has rolled over to other nodes or to another number of sets.
+- Its group has taken twice the target rate per set for 30 s.
+
+A *burst* is relieved within seconds. A group has one if it takes 1.25 times the rate of its sets for 3 s, or if writes wait for the CPU of one of its primaries for 3 s.
+Such a backlog lowers the rate per set to no less than half of the target, and counts for nothing in an episode of steal or if most groups have one. Three nodes must have under a third of its load. Streams then move to lighter groups, and the group gets sets for the rate that clients offer, including refused events. A stream gets at most four
+such rollovers in ten minutes.

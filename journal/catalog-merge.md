@@ -137,3 +137,67 @@ in exactly that case.
 Batches first waited for the feature level, so a rejected `DELETE` could still delete its first targets throughout an upgrade. Refusing such requests would break cleanup jobs for hours. A controller
 of the first release answers an unknown command with a 400 and no effect, so a node now always sends the batch. After that answer it runs the batch on a private controller over its own state, and
 submits the deletions in turn only if that succeeds.
+
+## Every case of a merge
+
+| Case | Result |
+|---|---|
+| Both changed one template, policy, credential, index setting or member of an alias | The later leader's change wins. Changes to different ones are all kept. An index whose retention would drop is [held](../docs/lifecycle.md#holds). |
+| The merge changes the settings or mappings of a stream's template | The stream rolls over. In a group, that precedes the leader's first write. |
+| Changes that were valid apart make a template invalid | Rollovers keep the last generation's mapping and settings, with the template's policy, and health reports `index_template`. `POST /{stream}/_rollover` gets 400 until you correct the template. |
+| Two index templates of equal priority overlap | A stream keeps its own. A new stream or index gets the one with the longer retention. |
+| One deleted a template or policy, and the other has promoted a local one of that name | The local one stays. |
+| One deleted a policy that only the other's index still uses, and created it again | The new policy does not shorten that index's retention. |
+| An alias has the name of the other's stream or index | Both stay. The name means the alias once that stream or index is deleted. |
+| One deleted a component template that the other's index template uses | The component template stays. |
+| Only the other cluster has a stream or index | It is adopted with its [tail](../docs/tail-recovery.md), joins its template's aliases and obeys its policy. |
+| Both have a stream, with different generations | The generations are ordered by the leader that created them. The former write index counts as rolled over at the promotion. |
+| Both created a plain index of one name and shard count, at feature level 2 or with one shard | The documents are merged by id into the leader's index. It gets the longer policy or a hold, and the other index's aliases, its changed settings and those that the leader's lacks. The other index stays on disk, hidden, until the leader's is deleted. After a promotion without a group or after a restore, the merge waits for the former leader's deletions. If that leader's loss is accepted instead, the other index gets a recovered name. |
+| One's retention deleted a plain index whose name it then used again | The expired index is deleted. If a later leader has written in it or changed its policy, both stay, as in the next row. |
+| A name collides in any other way, a member has had the two under different names, or one of the two plain indices was local or unfollowed and no leader has merged them yet | The other cluster's stream or index is adopted as `NAME-recovered-...`, keeps its aliases, and joins those of `NAME`'s template. |
+| Both mapped new fields in one index | It gets all of them, and parameters such as `dynamic` from the mapping that changed more often. Where definitions conflict, the leader's stays, and the values of tail documents that do not fit are [not indexed](../docs/tail-recovery.md#the-result-of-a-join). |
+| One deleted a stream or index | Every earlier index of that name is deleted with its tails, also generations that the deleting cluster never saw. If the deleted one had been local or unfollowed, or the leader may have skipped that name as a follower, those from before its epoch stay. |
+| One deleted a single backing index | Only that index is deleted, even if a local stream had a generation of its name. |
+| One deleted an index in which a later leader has written, or an unfollowed copy that a later leader has joined with another | That index stays, with all its documents. Delete it again if you still want it gone. |
+
+To tell the last two cases apart, the leader has the index's primaries check the origins of their documents, so a merge of earlier writes does not count as a write. Writes to the index wait and reads are `incomplete`
+until every primary has answered and the index's pending tails have arrived. If the cluster that holds such a tail does not answer for 10 s, the index is deleted without it.
+That cluster keeps its copy and offers it again when it returns, so its later writes still bring the index back.
+A deletion does not wait for the tail of a cluster that has deleted the index itself.
+
+## Confirmations and kept copies
+
+A follower answers 404 to a deletion once the leader and its majority confirm the catalog, and 503 after 10 s. A deletion that finds nothing to delete waits in the same way for the leader's earlier changes.
+
+In a group, a user's deletion of a stream or index first waits for a majority to renew the leader's lease, usually for less than a second.
+After 10 s without a renewal it gets 503, so an isolated leader keeps the writes that it has yet to hand over.
+
+The copies of a deleted index stay on the leader until every possible successor has mirrored the deletion; in a group, a majority
+
+An expired generation is kept in this way only while a connected follower lacks some of its writes; [retention waits](../docs/lifecycle.md) for a disconnected one.
+Below feature level 4, the copies of a backing index, of a merged index and of one that was local or unfollowed are removed at once, and the others when their holder is promoted.
+
+If a cluster's epoch is above that of the leader that it starts to follow, as after a
+restore, the leader first begins a higher one, like at a promotion. A follower with a [restricted certificate](../docs/security.md) cannot cause that, and waits if it has an index of its own. The first leader names backing indices `.ds-NAME-000007` until it is restarted as a whole, and at times only until a follower joins it.
+
+## Origins, marks and their classes
+
+Every change has an *origin*: the leader's branch (epoch and incarnation) and a version that counts that branch's changes. A catalog keeps the
+origin of each index, the origin of the last change to each value that users set, and for each branch a *mark*, the version up to which it reflects
+that branch. A deleted value keeps its origin as a tombstone of about 100 bytes. A deleted stream has a second one for its `-recovered-` name, and a deleted index has one for its UUID. A name keeps the last 64 of those, and any that a member has yet to mirror.
+Retention needs no tombstone, because the marks show that the index was known. Only a leader that has skipped indices leaves one, for a plain index. A stream records the latest expired generation of each branch.
+
+A follower long-polls the leader and sends its marks with every poll. They tell the leader when a majority holds a change. If they exceed the leader's,
+it refuses the poll and merges the follower's catalog first. A response vouches for the catalog as of the poll's send time, on the follower's
+monotonic clock, once the update is committed there.
+
+| Class in `protocol` | Job |
+|---|---|
+| `CatalogPoller`, `CatalogPoll` | Send and answer polls, and date the follower's catalog |
+| `FollowerCatalogs` | Waits for a majority and requests reports |
+| `CatalogChanges`, `CatalogMarks` | Record origins, tombstones and marks |
+| `CatalogExport`, `CatalogMirror` | Copy the leader's catalog to a follower |
+| `CatalogAdoption`, `ChangeMerger`, `IndexAdoption`, `IndexMerges`, `PendingDeletions` | Merge a follower's catalog into the leader's |
+| `RetainedDeletions` | Keeps the copies of a deleted index while a successor can need their tail |
+| `DisputedRetention`, `RetentionHolds` | Hold each index whose retention a merge would shorten |
+| `RetentionGuard`, `MergedRetention` | Keep the retention of local data and of future indices, through copies of policies |

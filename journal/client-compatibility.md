@@ -33,3 +33,9 @@ Still refused, each by name: `norms: false` on `text` and `index.query.default_f
 the slow log's index settings, which are one cluster setting here; `GET /_nodes`, `_cat/tasks`, `_cat/count` and `_cat/aliases`.
 
 A bulk in 49 spellings and a configuration file in 31 were never misread. The one ordinary form that is refused is a space between date and time, which the default date format does not have.
+
+## A malformed action line
+
+Such a line fails its own item, together with its source and any further lines that start no object. One exception keeps a
+document from running as an action: where the failed item's source could stand, a `delete` line, or an action line that another
+follows, gets 400 as an item of its own. So does an action that lacks the line feed before it, together with its source.

@@ -26,7 +26,7 @@ These were compared by reasoning. Only the chosen ones were built.
 | The write-ahead log | Rewrite its segments without the erased records | Rejected. It would be a second writer of the node's most important files |
 | | **Start a segment, flush and delete** | Chosen. It flushes every copy, so it runs only for shards with deleted documents, at most once a minute |
 
-[The storage engine](../docs/storage-engine.md#measured-cost) has the measured sizes and times.
+[The storage engine](#the-files-of-a-compaction) has the measured sizes and times.
 
 ## Details that mattered
 
@@ -41,3 +41,24 @@ These were compared by reasoning. Only the chosen ones were built.
 
 The list of origins is held in the heap, compressed, while its file is written. It repeats the id of an updated document, which
 matters for very small documents.
+
+## The files of a compaction
+
+Records use the dictionary that earlier records defined, so a primary first logs a *reset*, after which the dictionary is empty.
+Every copy ends a segment there, and no longer merges the segments before it. A compaction replaces all files below the end of a reset by
+sealed files named `FIRST-END-CHECKSUM-POINT.segment`, where `POINT` is that end.
+
+A
+sealed file in which nothing has changed is linked under the new point, unless it is small enough to be combined with a neighbour. The
+file that ends at the point is linked last and commits the compaction, so a crash leaves either the old files or the new ones. A
+copy can link another copy's sealed files instead of writing its own, if the digests at the point are equal. Compactions that rewrite a sealed file or a very large document run one at a time.
+
+`CompactionBenchmark`, in the same package, compacts one shard of freight events. The times are one thread's CPU on an overloaded machine.
+
+| Workload | Options | Before, MB | Afterwards, MB | CPU per live document, us |
+|---|---|---|---|---|
+| 1M events | `--operations 1000000` | 92.8 | 53.9 | 8.4-9.4 |
+| The same, sorted | `--operations 1000000 --sort-field shipment_id` | 92.8 | 50.7 | 10-12 |
+| 100,000 ids, written once | `--ids 100000 --operations 100000` | 11.8 | 7.0 | 10-12 |
+| The same, replaced 29 times | `--ids 100000 --operations 3000000` | 169.4 | 7.3 | 17-18 |
+| The same, with 9 partial updates each | `--ids 100000 --operations 1000000 --updates` | 71.9 | 9.6 | 37-41 |

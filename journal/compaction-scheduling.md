@@ -100,3 +100,23 @@ No release enabled purges, so their code was then deleted, with its simulator mo
 | A rollback onto sealed files began with an empty batch at position 0, which the engine refused for good | Its replacement ignored positions. It now checks them |
 | The scan of time ranges threw on a sealed prefix with later operations, so tails never merged | It has no engine |
 | A former leader kept its followers' leases, and so erased nothing for 12 hours | No invariant requires a compaction to happen |
+
+## The steps
+
+`CompactionPlanner` selects each step, and any can be interrupted.
+
+1. The leader's primary logs a *reset*, after which no record depends on an earlier one. Its end is the compaction point in every region.
+2. Each region's primary stores a commit beyond that point.
+3. It waits until its connected copies, its followers' retention leases and its pinned commits have passed the point. A follower also waits until its log has matched the leader's, so that a tail is merged first.
+4. A busy write primary hands a generation of 100,000 events to an idler backup. The primary compacts, proves the new rows equal to the history, stores the files, and deletes the
+   replaced objects. From 10,000 events on, a follower waits up to eight minutes for the leader's file, and an equal SHA-256 is its proof.
+5. The region's other copies download the sealed files, and check their digest against their own log.
+
+A copy or follower that asks for history below the point reports `stale`, keeps serving its prefix, and rebuilds from the store.
+
+A [merge of a tail](../docs/tail-recovery.md) needs no history. If the fork lies below a compaction point, the holder afterwards imports the leader's whole commit, and
+only one whose marks cover its own.
+
+No-op updates and deletes of missing documents count likewise, against its documents and deleted ids, towards the trigger for garbage.
+If updates outrun a compaction, so that a shard has 1.5 replaced documents per live one and at least 100,000, its writes wait for that compaction
+for up to 5 s. A compaction that has waited over 4 s for a copy or a follower delays no write, and the shard grows meanwhile.

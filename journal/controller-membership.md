@@ -53,3 +53,9 @@ Ratis reports corruption through many exception types, so a list of them would b
 instead: files are moved aside only if a start fails twice, a 5 MB write succeeds around both attempts, and no cause is an unknown
 version. Any other failure restarts the Raft member inside the process every second, as a new boot with a new vote guard.
 Halting the node, as before, also took its intact shards away and kept it from learning of the deletion that would free space.
+
+## Who answers a booting controller
+
+The only
+member of a group waits likewise for the other controllers in its file, or else those that the object store lists, because its disk may predate them. The answer of a controller whose data directory was emptied
+does not count until it has copied the log, because it may have been the only other holder of a change.

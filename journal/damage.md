@@ -96,3 +96,25 @@ ended in the second term. A backup whose apply was slower than an election could
 
 Salvage keeps a prefix. A repair [combines the intact pages](bugs/journal-8-salvage-discards-intact-segments.md) of all copies, but keeps no
 operations after a gap that none of them fills, because records depend on the dictionaries before them.
+
+## Detection and setting aside
+
+A node checks the log and the segment trailers at start, and whole files after a
+download. Searches, updates, merges, uploads and reads for other copies take each byte from a copy in memory whose checksum was
+verified, so a disk that changes a file later cannot change an answer. The background scan pauses for 10 s between passes.
+A read that fails for another reason, such as a timeout, does not. `CopyFailurePolicy` takes the decisions.
+
+In elections the replacement
+reports how far the lost log went, so the other voters know what they must cover. Files that cannot be moved stay in `shards/`
+until the damage is repaired.
+
+If the write-ahead log itself is corrupt, every copy on the node keeps its files and the records before the damage. A shard's only
+voter also keeps its records from the later frames, unless one is missing. The log repeats the end of every copy after about 4 KiB
+of records per copy, so a repetition after the damage shows exactly what another voter must hold. If none follows the damage, or
+the node returns with an empty disk or one from before its previous boot, the extent of the loss is unknown until a primary accepts the node again.
+
+A damaged voter gets no records until its primary has applied the committed ones that it inherited. A record that no copy can apply
+thus fails each copy once, and the shard is then quarantined.
+
+A download of an unknown version fails
+before it replaces anything, and a replication frame of an unknown version is dropped.

@@ -28,3 +28,11 @@ Negative zero needed no mark. Its stored bits are unchanged, and readers treat b
 - I compared the retained parser with the released jar on 60,000 random patterns. All 225,648 values agreed, but 89 patterns such as
   `HHhh` no longer compiled, because a correction joined two runs of letters. A stored mapping would have failed to load. A letter is
   now corrected only if its replacement is absent.
+
+## Zone names
+
+A zone name (`z`) stands for one region. Without an offset beside it, a value is malformed if that region has another name at that time,
+such as `MST`, `EST` or `CET` in July, or `BST` and `IST` always. A name also selects the occurrence of a repeated hour. A document with `EST`, `EDT`, `CET`, `EET`,
+`EEST` or `WET` gets 400 if the name does not fit or means that second occurrence, even under `ignore_malformed`. A stream refuses any
+`@timestamp` whose instant depends on the second occurrence, or on a later format after a name that does not fit. Send an offset instead.
+A query with a name that does not fit gets 400, even if it is lenient.

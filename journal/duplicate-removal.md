@@ -62,3 +62,16 @@ can each remove one copy before they merge.
 A removal waits until a follower holds the later copy. It used to wait once per page. In seed 1046826 each wait took a rebuild of the
 follower, about 5 s, and the run ended first. Pages now share a wait until their duplicates take 128 KiB.
 Seed 3161290 then spent 20 to 40 s per pass on one round of lookups for each small page, so a round now takes at least 32 ids.
+
+## What a removal waits for
+
+Some pairs of copies can be judged only with a former leader's catalog or tail: an equal id with another `@timestamp` in that leader's generation, and a
+retry whose first copy a still later leader changed. They wait for that leader.
+
+The removal waits until a follower holds the later copy. A leader that has a removal but lacks the later copy stores the earlier one again, from its own
+log or from any member that still has the document. Both copies are visible until then, reads report `incomplete`, and
+[writes to the imported events](../docs/documents.md#writes-after-a-region-failover) wait. If the leader was complete,
+as after a switchover or `accept_loss`, it flags the index 3 s before the import, and until the merge ends a node whose catalog is older than that reports `incomplete`. A read with the token of a
+former leader's event, or of a delete from before the merge ended, is as fresh as with `max_staleness=0`. It waits from the start of the import until the removal, and
+starts again if one overlaps it. A tail with client
+ids makes the creates in flight repeat their checks, below feature level 4 by a rollover.

@@ -139,3 +139,47 @@ The same load through a backup measures how long writes stop when the primary fa
 socket and closed it. A process that another thread was spawning at that moment inherited the socket until its `exec`, so
 the next check found a listener. With concurrent spawns, 217 of 50,000 probes failed; with a socket that binds but never
 listens, none did (c3c09ee).
+
+## The faults of each class
+
+| Class | Faults |
+|---|---|
+| `ClusterRestartTest` | SIGKILL of every process, a graceful restart, and connection resets between regions |
+| `NodeFailureTest` | Killed and paused primaries, one and two paused backups, one-way partitions, lost responses |
+| `NewIndexTest` | A lagging node reads and deletes in indices that another node has just created |
+| `ZoneFailureTest` | A zone that returns empty; two primaries of five voters killed in succession |
+| `OldDiskTest` | A controller or data node returns with an old or empty disk while the only intact copy is down |
+| `DiskFailureTest` | Every disk replaced in turn; seeded corruption of logs, segments, Raft files and store objects; one and all disks full |
+| `FullFileSystemTest` | A file system without space, also across restarts. It runs only as root, with `-Dmounts=true` |
+| `DamageRepairTest` | Damage to an only copy or to a majority, and `_repair` |
+| `LostSuffixTest` | The leader's only copy returns old or empty, and the follower gives the lost writes back |
+| `ControllerMembershipTest` | A dead controller is replaced; restarts while another controller is down |
+| `ClockFaultTest` | Wall clocks that are wrong, jump and come back |
+| `RegionRestoreTest` | Restored voters, leaders and former leaders; an empty boot; a dark region across restarts |
+| `PromotionWithoutGroupTest` | Read leases, and a switchover to a paused follower |
+| `MergeByOriginTest`, `CatalogFailoverTest` | Documents, mappings and catalog changes in a former leader's tail |
+| `RollingUpgradeTest` | Three regions of 0.3.0, with an unmerged tail, are upgraded under load. `UpgradeWithStop` starts from 0.1.0 and 0.2.0. They build the release from the Git history, and are skipped in a shallow clone |
+| `StoreFailureTest` | A store outage, missing and corrupt objects, a deposed uploader, a download slower than the merges |
+| `FollowingFailureTest` | Silent partitions, kept and expired leases, slow commits, failed primaries and controllers, a restarted leader |
+| `CatalogFollowingTest` | A leader restored from an old snapshot; catalog traffic as the catalog grows |
+| `CorruptTailTest` | A former leader whose only copy of its tail is corrupt |
+| `SearchReplicaTest` | Repeated bootstrap under load; new replicas while the store is unreachable |
+| `SearchEquivalenceTest` | Equal hits, scores and aggregations on all copies after updates, deletes and different merges |
+| `ConcurrentRolloverTest` | 400 rollovers at once over a failing link, with a promotion in the middle |
+| `RegionFailoverTest` | Killed, paused and repeatedly isolated leaders; controller crashes during switchovers; a lost follower |
+| `OneWayPartitionTest` | One-way and flapping partitions between regions |
+| `InterruptedSwitchoverTest` | Both clusters lose their Raft leader during a switchover |
+| `Undelete*Test` | A deletion under load; restores across restarts, store outages, damage and a failover, and without a store |
+| `RepositoryTest`, `RepositoryFaultTest`, `DisasterRecoveryTest` | Snapshots under load, kills and failovers; a restore into an empty cluster after the loss of every region |
+| `RandomFaultTest` | Up to four overlapping process, disk and network faults at a time |
+
+## What the checkers record
+
+Half of the events have client ids, and are retried when their outcome is unknown. One stream
+has long free text, and others are written so rarely that their copies become idle.
+
+A search is recorded as the count and the sum of random 30-bit tokens, so a wrong set of events passes with a probability
+of about 10^-9. In a run with a region failover, a search may also hold as many unknown events with client ids as were retried, because a
+merge deletes one copy of those. A realtime get counts if it is complete, and its region acknowledged writes before and after it.
+
+`check_linearizability.py` needs 100 acknowledged writes in each minute. With two regions it also reports the deletions that a write voids.

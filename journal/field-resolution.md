@@ -42,3 +42,10 @@ A quarter of the differential test's searches run on a stream whose generations 
 
 Three cheap searches over eight generations of one mapping took 27.3, 17.3 and 14.3 us of CPU in process, against 28.3, 16.7 and
 14.6 us before. These are measured medians of five runs on a busy machine, where runs of one build differed by up to 40%.
+
+## Fields that are not indexed
+
+A query gets a 400, even with `lenient`, if it names a field with neither an index nor doc values, or a path under `enabled: false`. So does
+`exists` on an object with such a field or path, or a pattern like `event.*` that selects one. `exists` ignores a multi-field whose parent it also selects,
+since both have the same values. `*`, and with `lenient: true` any pattern of a text query, stands for the searchable fields alone.
+A pattern like `*.id` does not look inside disabled objects, so its negation gets a 400 if it could match a path in one.

@@ -150,3 +150,31 @@ All three copies of one shard were damaged between the successor's survey and it
 shard. Two rules were missing. A follower's election may lose operations without a trace, so a successor now inherits nothing if any shard has
 changed its term since the survey. And the leader's own lossy election had only waited for some new incarnation. Another shard's ordinary
 election began one first, which requests no reports. It now waits for a new base incarnation.
+
+## What a booting cluster does
+
+- It waits one lease before it grants, votes, reports or acknowledges. Writes wait meanwhile. The wait ends after 4 s if every other member of the group
+  knows of no other leader or candidate. An empty cluster skips the wait if the leader has never seen another cluster of its name.
+- A leader begins a new *incarnation*, so that its generated ids, `_primary_term` values and tokens repeat none from before.
+- Without a group, a leader with followers acknowledges only once its object store or every follower has told it the highest incarnation
+  so far, or after `accept_loss`. If the store shows a later epoch, it waits for the followers. A cluster without a store waits for that only if its wall clock is more than a minute behind its last incarnation.
+- A grant counts for complete reads only once every member has reported after the boots of both the grantor and the leader.
+- A leader awaits the members that its object store lists, also those that its disks do not know.
+- Retention pauses until the leader has those reports, because one of them could bring a longer policy.
+
+A cluster learns that it was restored if a member or its object store knows one of its boots or epochs that it does not, or if the
+leader holds more of its last epoch than it does, in a shard that it has neither deleted nor followed since. The store also reveals a backup from within a boot, if a shard
+has uploaded since or the cluster ran for another 70 s. That takes a few seconds after the boot, and needs a backup at feature level 3. The cluster then takes a new `cluster_uuid`, and neither
+resumes nor proves its earlier epochs. Its shards take no records of a later epoch until its controller has entered that epoch.
+
+## The writes of a restored leader
+
+Without a group, a restored leader's writes can lose to older writes and deletions if it takes them before it has heard of the branches
+  that it forgot: after `accept_loss`, or if its object store is missing or was restored too. They [prevail](../docs/tail-recovery.md#the-result-of-a-join)
+  if that leader merges the branches before another cluster leads, and before its next boot unless `accept_loss` ended its wait. A backup from between
+  that call and the first report of a member makes those writes prevail again when it is restored.
+  Such a write can also prevail over a later one of a leader that was promoted without a group, and that the restored one has not heard of.
+
+A restored leader can have written below a branch that it had forgotten. If it knows of its restore and no other cluster has led since, a join logs the writes of its
+current boot again, after that branch. This applies to indices that no follower or joiner has written, from feature level 3 on. After an `accept_loss` that ended its wait, all boots until a member has reported count as one.
+Such a write also voids a forgotten deletion of its index, and a forgotten write does not void the boot's deletion of such an index. The boot's changes to templates, policies, credentials, settings and aliases prevail.

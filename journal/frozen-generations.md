@@ -104,3 +104,12 @@ Reads were complete 26, 23, 29, 60 and 126 s after home answered HTTP. That grow
 - After a change of epoch, a node's compaction scheduler visits every copy, in about 1 s for 70,000. Two more switchovers with 70,000 copies per node stalled writes for 3.5 and 3.6 s, and fresh searches for 7.0 and 8.4 s.
 - The merge of a report walks the list of a stream's generations.
 - `accept_loss` unfreezes every generation.
+
+## When a generation freezes and unfreezes
+
+The leader freezes a generation once it has left the retry window, or has been rolled over for `cluster.generation.freeze_delay`. The catalog then records the end and the
+digest of each shard's log, and a follower freezes its copy once it has the same. Promotions, switchovers and reports skip a generation that both clusters have frozen. Its
+copies pull nothing, are as fresh as their node's catalog, and keep their term when their node restarts.
+
+An update, a delete, a compaction or the check of a replayed id unfreezes the generation for that delay, and waits about 0.2 s for it. A tail, a damaged primary,
+a repair and a paused follower unfreeze it too. `accept_loss` unfreezes every generation, and so does the return of a leader that it gave up. Nothing freezes while reads are `incomplete`.

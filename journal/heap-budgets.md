@@ -85,3 +85,63 @@ The final design passed ten minutes on a quiet eight-core machine at c6c5d4b. Th
 - Dictionaries below 128 KiB have a budget, but it is not part of the total.
 - The catalog's estimate omits hosted copies, parsed mappings and cached Raft entries. A full catalog of 13 MB and 1,168 shards raised the live heap of a
   256 MiB node by 42 MiB. Rollovers can grow the catalog past its limit.
+
+## The shares
+
+`HeapBudgets` divides the heap into these shares. They total less than 87% of any heap, not counting the dictionaries below 128 KiB. The rest is
+for those and for the garbage collector.
+
+| Share | Size | When it is used up |
+|---|---|---|
+| Memory tails | A third of the heap above 192 MiB, less the share of packed frames, and at least 13% | Flushes start at three quarters of it, replication slows at seven eighths, and then writes get 429 |
+| The [catalog](../docs/limits.md#the-catalog), which counts as tails | Three eighths of that | Requests that would grow it get 429 |
+| Earlier cluster states, on a controller | 2%, up to 128 MiB | A reader that is further behind gets a snapshot |
+| `dictionaries` of the shards that take writes. Beyond 128 KiB each, they count as tails | As the catalog, and up to 16% of a small heap | From two thirds, new text is compressed less well. Then a shard without recent writes answers 429 |
+| Records that wait for the log or the index | 4%, up to 128 MiB | Writes get 429 |
+| Records that wait for a majority, or that are kept for a lagging copy. This is a limit beside the shares | 4%, up to 128 MiB | From half of it, writes wait if their shard needs a voter that other shards wait for. At the limit, all writes wait until the pending ones are answered. Lagging copies are served from the index, and a follower's shards without a majority stop pulling. Should the uncommitted bytes still double, as when many shards rebuild both backups, every shard stops and writes get 429 |
+| Flushes and merges | 10%, up to 1,200 MiB | They wait, and segments stay smaller |
+| Decoded blocks of sealed segments | 1% to 2.5% | Blocks are evicted, and read again from the page cache or the disk |
+| Verified blocks of other segments | 0.5% | Entries are evicted, and verified again |
+| Open segments | 3% | Shards that no search holds are unloaded. A search holds one thread's part of the share at a time, or one shard if that is larger, so one that is wider than the share maps its files again each time |
+| The [search cache](../docs/search.md#request-body) | 1%, plus 3% of the heap above 1 GiB, up to 64 MiB | Entries are evicted |
+| Packed frames | 3% of the heap above 192 MiB, up to 256 MiB | Frames are sent unpacked |
+| Object store transfers | 6%, up to 192 MiB | They wait |
+| `prepared_writes`: the validation of large writes | 5% | They wait |
+| `overflow_responses`: results of writes that fit no other budget | 1% | Writes get 429 |
+| `requests` | 20% plus what the search cache leaves of 64 MiB, and at most 28% | 429 |
+
+The budgets within `requests` overlap, and none can take all of its parent. A request that holds more than 256 KiB also leaves the
+last sixteenth of each budget for bodies, searches and responses to smaller ones. The metrics `convoy_budget_used_bytes` and
+`convoy_budget_limit_bytes` report each named budget.
+
+| Budget | Share of the heap | Holds |
+|---|---|---|
+| `request_heads` | 3% | Long request lines and headers, and pipelined input |
+| `writes` | 11/14 of `requests` | The next three |
+| `write_bodies` | 12% | The bodies of writes as they arrive, and their unread results |
+| `write_items` | 10% | 512 bytes for each of their items |
+| `forwarded_writes` | 10% | Writes that other nodes sent to this one |
+| `reads` | 12/14 of `requests` | The remaining five |
+| `read_bodies` | 1% | All other bodies |
+| `parsed_bodies` | 12% | Their JSON trees, 512 bytes per shard that a request addresses, and the fields of `_field_caps` |
+| `searches` | 11/14 of `requests` | Compiled queries, hits, buckets, the responses within an `_msearch`, and tails that were flushed during a long search |
+| `search_contexts` | 6%, up to 256 MiB | Scrolls and points in time: about 10 KB per distinct segment, and their deletions |
+| `responses` | 12% | Responses until the client has read them. `pretty`, `filter_path` and gzip add nothing |
+
+## Data per node
+
+Idle data costs one memory mapping and 6 to 12 KB of heap per segment, and no thread or open file. The measured node was
+filled by `convoy bench --streams 250 --generations 4 --preload 26000000`, flushed, killed, and restarted on four cores
+with its segments evicted from the page cache. The last column assumes three copies and 80 MB per segment.
+
+| | Measured | Extrapolated: 40 TB in 25,000 shards on 200 nodes |
+|---|---|---|
+| Data, copies, segments | 2.8 GB, 1,250, 1,665 | 600 GB, 375, 7,500 |
+| Live heap | 42 MB; 45 MB after a search of every shard | 150 MB, plus 62 MB of [cluster state](../docs/controller.md) |
+| Open files, threads | 137, 55 | The same, plus connections to other nodes |
+| Memory mappings | 2,086 | 8,000; Linux allows 65,530 by default |
+| Read at start | 55 MB | 250 MB, plus up to 1 GB of log |
+| Start until green | 5.3 s | 7 s, plus the replay of that log |
+
+After a start, the first search of a field reads and verifies that field's column in each segment it touches. Searching
+all 1,250 shards took 2.6 s from disk and 0.4 s from the page cache.

@@ -78,3 +78,16 @@ writes are merged as a tail.
 
 A cluster that was never told to follow, or was restored to before it was, has exactly the state of a cluster that stands alone, and no message distinguishes the two.
 Reporting `incomplete` there would make every single cluster incomplete for ever. From the request that tells it to follow, it no longer leads, and its catalog has no freshness until the leader has vouched for it.
+
+## The join of an unfollowed index
+
+A promotion refuses an unfollowed index. With `force` it is [joined](../docs/tail-recovery.md#the-result-of-a-join) with the former leader's
+copy, and gets the longer of the two policies. Its own writes count as later than those of the branch that it followed at the time.
+Once that join has begun, deleting the index gets 503 while a member's tail is outstanding. A delete from before the promotion, in either copy, removes only versions that this copy had seen.
+An update that a merge has applied to an unseen version is part of that version, and stays with it.
+If a leader has meanwhile merged the shared copy with another index, the unfollowed copy is joined with the result, under the same rule for deletes.
+One of the two gets a recovered name instead if the index is from before feature level 3, its deletion is pending, or
+a leader has had the two under separate names. Both can then have the merged documents, so the index that was hidden stays out of the other's aliases.
+
+An unfollowed index from before feature level 3 can repeat the leader's origins. Sequence numbers then order its writes, and a document that either copy holds survives the other's delete. The join reads all of the holder's documents, and records every
+version whose source differs from the result as a conflict. That includes a document whose generated id both clusters gave out.

@@ -96,3 +96,56 @@ It was found by reading, not by a test.
 A writer is now released after 15-30 s without use, once its records are applied. The protocol's idle state could not be the
 trigger, because checking a retried id opens a writer and logs nothing. With the interval set to 5 ms, the tests of node
 failures, retries and tail recovery passed.
+
+## When operations are applied and indexed
+
+| Step | When | Work |
+|---|---|---|
+| Apply | On commit; on a backup that nobody searches, up to 100 ms later | Appends the record's bytes to the tail. The operation is searchable from here on |
+| Index | At the next search or flush; on a follower, a search replica or a copy searched in the last 30 s, also every 256 operations, before they become visible | Decodes the new operations into the tail's columns |
+| Flush | At 32,768 operations or 24 MB of heap (less on heaps under 5 GB), when all tails exceed the node's budget, when the shard is idle, or to trim the log | Writes one segment |
+
+- Flushes use up to a tenth of the heap, and merges and compactions three quarters of that. A small heap means smaller files.
+- A record is never split. One that consists of tiny array values needs about 20 times its source size to flush.
+
+| Cause | Effect |
+|---|---|
+| A corrupt or missing file, or a record that cannot be decoded | The copy is [set aside and rebuilt](../docs/damage.md) |
+| A full disk | Retried until there is space |
+| Another I/O error | Retried every second. After a minute the copy is set aside, and the node keeps running |
+
+## Measured cost of the engine
+
+Process CPU per event and copy, including garbage collection, flushes and merges, on a shared and heavily loaded 32-vCPU
+AMD EPYC virtual machine. Ranges cover the rounds after the first. "Searched" takes a snapshot per 72 events, as a
+follower's copy does in the main job. Disk includes history.
+
+| Workload | Options | Not searched, us | Searched, us | Disk, B | Tail heap, B |
+|---|---|---|---|---|---|
+| Freight, 400 streams, 6M events | | 3.3-4.0 | 3.9-4.1 | 98 | 256 |
+| Freight, 16 streams | `--streams 16` | | 3.4-3.7 | 92 | 249 |
+| UUIDs as ids | `--client-ids --events 4000000` | | 4.7-5.3 | 128 | 335 |
+| Logs | `--schema logs --events 4000000` | | 5.1-5.6 | 113 | 336 |
+| 2 KB events, mostly text | `--event-bytes 2048 --streams 16 --events 200000` | | 19-20 | 989 | 2,308 |
+
+Merges take 0.2 us in the first row, and about 1.6 us in a shard of more than 1.2M events (extrapolated).
+
+With 25,000 idle shards of one segment each (`--events 30000 --streams 1 --rounds 1 --idle-shards 25000`; the shards
+are hard links to one cached file), no shard holds a thread or file descriptor:
+
+| Step | Time per shard, us | Heap per shard afterwards, KB | Mappings per shard |
+|---|---|---|---|
+| Open | 24 | 0.6 | 0 |
+| Map, as a node does at start | 39 | 6.0 | 1 |
+| First and second term lookup | 23 and 3 | 7.7 | 1 |
+| First source fetch | 115 | 18.7, of which 11 are softly referenced | 1 |
+
+```sh
+./mvnw -pl cli -am package -DskipTests
+java -Xms6g -Xmx6g -XX:ActiveProcessorCount=4 -XX:+UseTransparentHugePages --enable-native-access=ALL-UNNAMED \
+  -cp 'cli/target/test-classes:cli/target/classes:cli/target/lib/*' \
+  dev.convoy.cli.bench.engine.EngineBenchmark --events-per-snapshot 72
+```
+
+`--text-file FILE` takes the text of `--event-bytes` from a file; real text gains less from the word dictionary than the
+generator's ([figures](record-codec.md#free-text)). `--lucene INDEX_WRITER`, `STORED_SOURCES` or `ADD_INDEXES` runs the same records through Lucene's own segments.

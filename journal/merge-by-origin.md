@@ -166,3 +166,35 @@ it with one map. The simulator runs the same merge code and checks every id agai
 300 seeds, because the controller did not yet schedule the separate removal task. `MergeMutationTest` reverts one rule at a time.
 
 Purges and horizons are not built, because nothing drops tombstones yet.
+
+## Rare cases of a join
+
+A follower writes its local and unfollowed indices in a branch of its own, just above its leader's.
+
+If a tail has changed a document whose repeated create got 409, the result depends on whether another former leader deleted it in between. That shard's merge waits until
+those leaders are reachable. After `accept_loss` it keeps the create's source for a late delete.
+
+If two leaders each created a plain index with the same name and shard count, the two are joined by id. The generated ids and tokens of
+both stay valid. Indices with several shards are joined only if both were created at feature level 2; otherwise the holder's is
+[adopted under a new name](../docs/catalog.md). The documents that a cluster took before it joined a failover group are stored as new writes, and its deletes have no effect.
+In an index of the leader they count as written when the leader adopted them, also if a later leader repeats the merge. A cluster that is restored to before its join
+brings back no index that was deleted since, apart from what it has written there after the restore.
+
+Each step of a merge reads about 1 MiB of sources, or one larger document. A node merges up to 64 shards at once, but only one per GiB of heap
+while their documents are larger than that.
+
+`cluster.max_shards` does not prevent the creation of `convoy-conflicts`, and a merge rolls over its write index if a changed mapping refuses an entry.
+
+## Bytes of a merge
+
+`TailBytesBenchmark` runs three one-node regions with the default links, and a shard with 100,000 shared freight events and a tail of 100,000. It
+counts cross-region bytes from the former leader's restart until every region has every event. The difference is what following those events
+costs: 32 B for each region that lacks one.
+
+| Events written on the new leader | Merge | Cross-region bytes (measured once) | Against the difference |
+|---|---|---|---|
+| 0 | Fast-forward | 6.6 MB | 1.03x |
+| 1,000 | Join | 17.8 MB | 2.74x |
+| 100,000 | Join | 20.9 MB | 2.16x |
+
+A stream's shard also needs a join if duplicates were removed from it, or a create of one of its events got 409, before its last holder returned.

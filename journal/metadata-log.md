@@ -81,3 +81,50 @@ whose digests did expose the fork.
 | Compare Raft terms | A restored disk reuses terms too |
 | Send a snapshot after every change of Raft leader | 1.1-4.9 MB and its processing, at the moment when a controller is busiest |
 | A random 64-bit tag per version, stored in the Raft entry; a mismatch gets a snapshot | Chosen: 9 bytes per entry, request and response |
+
+## Recovery times and large states
+
+The Raft leader hands over once a majority's logs have been ahead of its own for 3 s.
+
+Both tests ran on one 32-core AMD EPYC machine that other work kept at a load average of 40 to 55. Ranges span three runs.
+
+`./mvnw -pl system-tests -am test -Dtest=RecoveryTimeBenchmark`: real processes, three regions of three nodes. Times run
+from the fault until a bulk to 400 streams is acknowledged.
+
+| Failed node | Killed | Paused |
+|---|---|---|
+| The Raft leader | 0.68-0.91 s | 2.1-3.4 s |
+| Another | 0.24-0.49 s | 1.2-1.3 s |
+
+The paused Raft leader was measured in five pauses with 12 streams, and the other node in two with 48. The election timeout is 1.5 to 2.2 s.
+
+The nine idle nodes exchange 12 kB/s with no shards, 31 kB/s with 400 and 32 kB/s with 4,000.
+
+`./mvnw -pl server -am test -Dtest=MetadataScaleBenchmark` with a 10 GB heap: a leader of 200 nodes and a follower of 60.
+The six controllers are real and share one JVM, with no link delay. The other nodes only send heartbeats, so the times
+exclude the distribution of deltas to them and all work on shards.
+
+| | 25,200 shards | 100,000 shards |
+|---|---|---|
+| 400 concurrent rollovers, in about 25 Raft entries | 0.78 s | 0.79 s |
+| Until the follower has them | 0.89-0.94 s | 0.90-0.92 s |
+| Bytes to the follower for them | 21-23 kB | 21-25 kB |
+| Idle bytes to the follower | 1.0 kB/s | 1.1 kB/s |
+| Raft leader stopped, until its primaries are reassigned | 0.30-0.44 s | 0.37-0.62 s |
+| Controller restart | 0.7-1.2 s | 2.5-2.8 s |
+| Heap per copy of the state (a controller holds two) | 62 MB | 188 MB |
+| Compressed snapshot | 1.1 MB | 4.9 MB |
+| A new follower's first catalog (two runs) | 3.8-5.9 s | 10-12 s |
+| Promotion, with 4,000 shards in the retry window (one run at 100,000) | 0.35-1.3 s | 0.46 s |
+| Until the oldest generations have their new role, if none is frozen | 1.8-3.7 s | 7.7 s |
+
+`./mvnw -pl server -am test -Dtest=HistoryScaleBenchmark` with a 10 GB heap runs three clusters' controllers without Raft or a network, on 300,000 shards of
+which all but 800 are [frozen](../docs/failover.md#frozen-generations). Ranges span three rounds of one run, at a load average of 150.
+
+| In the busiest cluster | Time | Deltas | Catalogs received |
+|---|---|---|---|
+| A new Raft leader | 0.4-2.1 s | 0-32 kB | 0 |
+| A member's boot | 1.0-1.4 s | 0.8-1.2 MB | 4.9-5.0 MB |
+| A promotion | 1.7-2.6 s | 3.2-4.2 MB | 4.9-5.0 MB |
+
+A node's copy of that state takes 155 MB, and loads in 8-11 s.

@@ -49,4 +49,23 @@ needed five minutes for two members. Meanwhile the leader could not vouch, so no
 number of workers, and a source answers only its newest probe.
 
 Merging the template's mapping took 57% of the controller's time in a rollover. The controller now remembers its last eight merges. Creating all generations on one node per region went from 314 s to 144 s, which is close to the
-134 s that rollover pacing allows; the machine's load differed between those runs. The current figures are in [the manual](../docs/catalog.md#size).
+134 s that rollover pacing allows; the machine's load differed between those runs. The current figures are in [the manual](#a-week-of-generations-in-three-regions).
+
+## A week of generations in three regions
+
+Each distinct mapping is held once per process, and once in each snapshot and delta. Raft entries and responses above 1 MiB travel in parts
+and take effect with the last part. A controller keeps recent states, from which it computes deltas, in 2% of its heap and at most 128 MiB; a reader that
+is further behind gets a snapshot. [Formats](../docs/formats.md) has the layouts.
+
+`./mvnw -pl system-tests -am test -Dtest=CatalogSizeBenchmark -Dsurefire.failIfNoSpecifiedTests=false -Dliveness.seconds=600 -Dnodes=3` builds 400 streams of 168
+generations with a 45 KB mapping in a group of three regions. Every node is a process with a 4 GiB heap and two processors, each region holds one copy of the 67,200 shards, and all
+shards but a few are empty. Each column is one measured run on a 32-core machine that other work kept at a load average of about 20 to 80.
+
+| Time until | Three nodes per region | One node per region |
+|---|---|---|
+| A new follower has the catalog, from the start of its processes | 17 s | 12 s |
+| It answers a complete read, from then | 14 s | 8 s |
+| A killed and restarted leader takes a write | 41 s | 29 s |
+| Reads are complete again, from then | 24 s | 36 s |
+| A follower takes a write after the leader is killed | 18 s | 17 s |
+| The restarted former leader answers a complete read | 80 s | 66 s |

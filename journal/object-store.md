@@ -105,3 +105,32 @@ A review ran three faults against a mock store. All figures are from its one-nod
 | 403 `AccessDenied` for every read of a follower | 26 uploads of one idle shard in 45 s | `DenialBackoff` spaces the reports of objects that a repair has already replaced | Never reporting a denial: without `ListBucket`, a missing object is denied too. A check by the primary: it can read an object that only the follower cannot |
 
 The errors of a disabled or deleted KMS key count as denials, because another upload can use another key. No error code was tested against Amazon S3.
+
+## Operations and their limits
+
+Every object of a shard has the key `CLUSTER_UUID/INDEX_UUID-SHARD/GENERATION-SHA256`. It is either a chunk of a file, at most
+8 MiB, or a manifest (`CommitManifest` in `store.proto`, format version 1). The generation is the cluster state version at
+the start of the upload, or the highest one in the shard's directory if that is higher. The shard's placement names the current manifest.
+
+| Operation | Behavior | Limit per node |
+|---|---|---|
+| Upload | The primary verifies the files that are new and stores their chunks. A retry in the same term reuses the stored ones. The controller records the commit if the term and the previous commit are unchanged | 4 shards, 4 chunks |
+| Position | Before an upload of new operations, and on one node each minute, the cluster state version is stored. Queued uploads share one. After a boot, one node reads the versions to [detect a restore](../docs/failover.md#boots-and-restores) | |
+| Download | Pins the current commit, fetches the chunks that differ on disk, syncs and verifies them. Sealed files alone are first read without a pin. After six failures the copy requests a new bootstrap, which resumes | 8 shards, 8 chunks |
+| Import | A follower's primary pins the leader's commit and copies the chunks that its own store lacks, each in parallel parts of 1 MiB. The region's other copies read their own store | 2 to 32 shards, depending on their size; 32 chunks |
+| Repair | A reader reports a missing, archived or corrupt object to the controller, and the primary uploads it again | |
+| Verification | After a boot or a change of primary, the primary lists the shard's objects and reports a missing one. Objects from after a restored backup outlast that repair, until the shard uploads further operations or a compaction | 10 shards per second |
+| Restore | Each new primary of a cluster that was ever restored lists its shard and collects its garbage. Objects above the commit's generation are deleted by the next upload of new operations, or after the [erasure delay](../docs/compaction.md#erasure). Later uploads use a higher generation | 50 shards per second |
+| Garbage collection | The primary deletes what no current or pinned commit uses, after each upload and when it takes over. A node whose upload failed does so too. A compacted or following shard is listed again after 5 to 10 minutes, and then every 6 hours. One node deletes the objects of deleted indices, after their undelete period, and of failed restores | |
+
+A downloaded file that is corrupt is reported for repair, in the
+leader's store too if it was imported, and is never opened. An `AccessDenied` on a read is also reported, because S3
+gives that answer for a missing object to a reader without `ListBucket`. If the repaired object is denied too, the reader waits 10 s before its next report,
+and four times as long each time, up to an hour.
+
+A reader renews its pin every 2 minutes. The pin of a reader that died expires after 10 minutes of [running time](../docs/lifecycle.md#time). Waiting imports and downloads start with the newest index. Imports hold up to 64 MiB of chunks in memory, or a sixteenth of a heap under 1 GiB, and so do downloads.
+A new copy serves reads once it has opened its files and
+is within 20,000 operations of its source.
+
+After eight failures in a row, a node spaces its uploads up to 5 s apart. Garbage collection backs off to 10 minutes. A
+response that delivers less than 8 KiB in 15 s is aborted and requested again.

@@ -42,3 +42,8 @@ Building one copy's segments on several threads would raise both.
 Not built. A merge costs 0.8 us per event and level on an EPYC. [Adopting segments](indexing-per-region.md) cost the store and its client 3.3 us for 1,250 B, which
 is 0.26 us for the 98 B of an event, before the node writes, verifies and preloads the file. The copies also flush at different sequence numbers, so a backup would
 have to cut its own segments at its primary's boundaries. That leaves under 2 us per event for four copies, for a second way to change a copy's files.
+
+## The bounds
+
+Until a leader's generation is searched or gets an explicit id, its copies merge 32 flushes at a time, and its backups flush only the history. A backup omits the
+columns of at most 4 million small operations, and a node those of 8 million.

@@ -109,3 +109,24 @@ runs alternated, and the count equalled the acknowledged items in each:
 |---|---|---|---|
 | Limited by bytes | 8.3, 6.9, 11.7 | 12.7, 11.7, 17.3 | None refused |
 | Also by delay | 1.5, 3.4, 1.6 | 4.7, 6.2, 2.6 | 0.04, 1.8, 0.05 |
+
+## When a node refuses
+
+A body is refused on its length. For 30 s after `searches` or a parent was exhausted, a node also refuses a
+search or `_msearch` whose first shards or items show that it would exceed all of `searches`.
+
+Whatever the heap, a node also refuses new writes on their headers while its primaries' queue holds over 20,000 items and
+takes over 250 ms. Above 1 s it also refuses the items that other nodes forward, which fails a part of their bulks.
+At three times its closed-loop rate, one node on two shared cores refused in a median of 6 to 150 ms and acknowledged in 0.4 to 0.7 s (five runs).
+A group of nine nodes took [three times its capacity for five minutes](sustained-overload.md) without an election, and was fresh 14 s later (one run).
+
+A primary also answers 429 while its node's log, indexing or flushing is behind, and when its
+[disk is full](../docs/damage.md#full-disks). A write that has already been retried for a third of a second waits for such a primary instead.
+
+`OverloadSoakTest` sends a 1 GiB node a seeded mix of the endpoints at these limits, from 12 slow and disconnecting clients. It fails if
+the node stops, answers 500, loses an acknowledged probe write or keeps a reservation, and it prints latencies by kind and status.
+`bin/test --all` runs it for 30 s. `soak.clients`, `soak.nodes` and `soak.kinds`, a regular expression, change the mix.
+
+```
+./mvnw -pl system-tests -am test -Dsurefire.failIfNoSpecifiedTests=false -Dtest=OverloadSoakTest -Dsoak.seconds=600 -Dsoak.seed=2
+```

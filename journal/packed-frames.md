@@ -118,3 +118,9 @@ In a cluster, unpacking went from 2.0 to 1.06 us per event and copy. By the pric
 
 A first model has rows of 64 B, and only its successor, 20 s later, had the width that the documents need. `PackedFollowingTest`, whose documents need about 200 B, sent 2.23 MB against its limit of 1.7. The first guess was
 that load had made frames skip the packer, but a second run differed by under 0.1%. A model whose initial rows overflow now ends with its block, provided that its key works.
+
+## When frames are packed
+
+A leader packs the records of each frame that has at least 1 KiB of them, unless it lacks the CPU time. Followers that pull the same busy shards share the blocks. The follower's primary passes the packed blocks on to its backups
+and search replicas, and every copy restores the logged bytes. A copy that starts late gets unpacked records for up to 20 s. A node that reaches its
+heap limit for packing uses unpacked frames with one peer for five minutes, and a follower with a restricted certificate always gets them.

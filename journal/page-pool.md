@@ -26,3 +26,9 @@ A full pool therefore admits a page only after its block reads have cost more th
 returns after one page's worth of slow reads.
 
 Frames are overwritten with zeros when their file is closed, so an erased document leaves the pool with its file.
+
+## The rule
+
+Files are mapped without read-ahead, and readers see only verified copies. A page is copied to the off-heap [page pool](../docs/limits.md#heap-budgets), verified once, and
+read in place. While the pool is full, a read copies and verifies one 1 KiB block, and a page that is read often replaces the oldest. The pool also
+holds the sealed arrays that searches read often. Closing a file overwrites its pooled pages.

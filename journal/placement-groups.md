@@ -87,3 +87,33 @@ Groups can gain little at this size, where a bulk contacts 10 primaries instead 
 - Hosts stole 2-15% of a node's time in the first run and 2-19% in the second. A difference of 2 ms is within that noise.
 
 Each driver wrote its own 100 streams, so a bulk spanned a quarter of the 400. The gain at 200 nodes has not been measured.
+
+## The rules
+
+Shard `n` of each stream's write index is on set `n` of its group.
+
+| Write | Primaries that a bulk contacts |
+|---|---|
+| Events without `_id` | One per group, at any cluster size. It is in the coordinator's zone as often as an even load on the sets allows. A stream's next shard is used after 1,024 events |
+| Events with `_id` | One per replica set, because the id decides the shard. The [checks for replays](../docs/exactly-once.md) add a round of requests |
+
+A primary with one core, or with a processor that is over 25% slower than the median on two cores, lowers that rate in proportion.
+The count falls only after an hour below half of that rate. A follower maps each of the leader's sets to
+one of its own.
+
+A node's *power* is its cores times their measured speed, less twice its steal of the last minutes. From 12 data nodes on, a new set gets the strongest of the emptiest nodes, and its strongest voter is the primary.
+A primary hands over to a backup with 1.5 times its power, once in ten minutes at most. A backlog below 60% of the target rate halves a node's power for an hour.
+
+A set moves at a rollover, so no data is copied, and at most once in 50 minutes.
+
+| Cause | Rule |
+|---|---|
+| Disk | One of its nodes holds 1.1 times its share of its zone's bytes. The share is forecast for the streams' retention, or for seven days if that is shorter |
+| Load | It shares a node with other sets while others are less loaded by about one set. A search counts as 25 writes |
+| Health | A node is dead, draining, impaired or low on disk. Only that node is replaced, without delay. A node stays through an episode of steal if it usually has under 25% |
+
+A cluster with more than about 40 nodes therefore fills some nodes first, and is even once it holds its retention. This keeps each stream on few nodes,
+since a search without a time range reads all of them. From 12 data nodes on, controllers are no write primaries while another voter is healthy.
+At high rates, the busiest node takes 1.2 to 1.6 times the mean write load.
+
+Rebalancing moves rolled-over generations first. The write shards of a set move together, and hand their primaries over together. A drain or a repair gives them one replacement node.

@@ -82,3 +82,34 @@ is cache misses on each shard's objects, so fewer, larger generations help more 
 With six nodes, so that half of the shards are remote, and 1,800 searches/s, one 90 s run held all five events above. Its p99 was 13 ms. The worst
 intervals were 8 ms for the pause, 20 for the other node's restart, 34 for the rollover, and 117 when a node that clients use was killed.
 The cause of that last one was not found; killing a node that clients do not use gave 7.5 ms.
+
+## Cold copies and nodes
+
+Unless a read has a `preference`, these copies answer it only if no other can:
+
+| Copy | Until |
+|---|---|
+| A new or restarted copy | It has once been less than 1 s stale, or for 30 s |
+| Any copy on a node that has run few searches since its start, once a search covers 100,000 operations that it restored or downloaded | The node has replayed the searches that it passed on 5,000 times in all, or for 10 s |
+
+In a cluster with over 100,000 uploaded operations, a starting node first repeats a sample of other nodes' recent searches. It
+opens its HTTP port once its copies have caught up and it has run up to 7,680 of them, or after 10 s. Every node keeps 256
+search bodies in memory for this. If no node has any, as after a restart of all nodes, and the cluster has over 5 million uploaded operations,
+the node instead searches for values of a few stored events, for up to 5 s.
+
+## Hedges and counters
+
+A running read reports its progress. If it is silent for 20 to 30 ms, or later for half of its age, its shards
+are also read elsewhere, and the node is avoided until it answers. A coordinator does so, or replaces a node that answered 429, for one read in 20, after a burst of 20.
+Other silent reads are repeated after 1 s. A node with over 2,048 reads in progress waits only 1 s.
+
+With a `range` on `@timestamp` and no `min_checkpoint`, no node is asked for the frozen
+generations outside it, unless they were restored, or a failover or boot lies between their creation and their freeze. A leader's node reports an index as missing only after the controller has confirmed
+its catalog, which takes about 200 ms, and answers 503 if none does.
+
+| `convoy_read_NAME_total` | Counts |
+|---|---|
+| `attempts` | Coordinated reads. Divide the others by it |
+| `local_requests`, `remote_requests`, `hedges`, `failovers` | Nodes asked, and why again |
+| `routed_shards`, `checked_shards`, `opened_shards` | Shards handled one by one |
+| `rescanned_shards`, `restarts` | Shards visited after a change; reads that moved to a search thread |

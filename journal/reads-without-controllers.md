@@ -22,3 +22,8 @@ A coordinator that has its lease still lets a copy without one decline, so that 
 
 With two of a follower's three nodes killed and one index, searches with `allow_incomplete=true` took 4-11 ms throughout. The first other search after the lease's end waited
 0.9 s for its 503, and the later ones 2-4 ms (one run).
+
+## When a node confirms its catalog
+
+A lease counts once the node has applied the Raft leader's state, and its renewal waits for no disk. A node confirms its catalog before it reports an index as missing, before it
+resolves the targets of a change, and for a `refresh`. That costs one Raft entry.

@@ -136,3 +136,37 @@ lookup per generation. Hashing is 4% of each.
 - Word codes that are ranked again as frequencies change, and replacing the words of a full vocabulary.
 - An entropy coder for variables. The 7 B between a freight event and its entropy are spread over twenty fields.
 - Templates compiled to a prefilled buffer with variable slots, in place of the byte-by-byte interpreter.
+
+## The dictionary and its measured cost
+
+The primary parses each source once and encodes it against a dictionary that the shard's log defines inline. These bytes
+are replicated, followed and stored unchanged. Other copies index from them without parsing JSON.
+
+| Dictionary entry | Holds | An event stores |
+|---|---|---|
+| Column | The fields that a value is indexed into | Nothing |
+| Edge | The keys and punctuation between two columns | Which edge follows; nothing while there is only one |
+| Template | A value's text, with digit runs, hex runs and timestamps as variables | Which template, and the variables' bits |
+| Word | A run of free text between whitespace, once it has occurred twice | A code of 5 to 19 bits, in strings of 48 bytes to 32 KiB |
+
+Per shard, edges and templates are limited to 512 KiB and words to 448 KiB. Text that they do not cover is stored with its
+operation, and from 256 bytes on it is compressed with zstd. A field stops using words while zstd alone is smaller. An `_id` that is a lowercase UUID, lowercase hex or unpadded URL-safe Base64 is
+stored as the bytes that it spells. `Operation`, `Dictionary`, `DocumentEncoder` and `WordSequence` in `dev.convoy.index.document`
+specify the bytes.
+
+Measured per event on one-event records, with the dictionary's definitions and without the record header (about 8 B). CPU
+is the range of three runs on one thread of a 32-core AMD EPYC virtual machine that other work kept busy.
+
+| Events | JSON | Encoded | Validate and encode | Decode values | Rebuild source |
+|---|---|---|---|---|---|
+| Freight, 1 shard, 300,000 events | 370 B | 32.6 B | 2.9-3.1 us | 0.9 us | 1.1-1.2 us |
+| Freight, 400 interleaved shards, 500,000 events | 370 B | 37.4 B | 7.6-8.6 us | 2.3-3.2 us | 2.2-3.0 us |
+| Logs, 1 shard, 300,000 events | 380 B | 42.6 B | 4.3-4.8 us | 1.0-1.1 us | 1.4-1.5 us |
+| Freight with free text, 1 shard, 30,000 events | 2,054 B | 365 B | 20-27 us | 5.8-9.1 us | 6.2-10.1 us |
+
+```
+./mvnw -q -pl cli -am package -DskipTests
+# Arguments: schema, minimum event bytes, shard count, event count
+java -Xmx3g -XX:+UseParallelGC -cp 'cli/target/test-classes:cli/target/classes:cli/target/lib/*' \
+  dev.convoy.cli.bench.CodecBenchmark freight 0 400 500000
+```

@@ -118,7 +118,31 @@ had 14 cores that other work shared, and the rest all 32. Run one with
 
 These times need spare CPU. On the shared cores, switchovers and rollovers took up to 2.6 s. With the cores oversubscribed,
 switchovers paused writes for 5 to 22 s, and the promotion without a group took 2.9 and 3.7 s. The pause also grows with the copies per node: with 12,000, and no load, it was
-3.3-6.4 s (`RecoveryTimeBenchmark` with 30 generations). See also [the controller's figures](../docs/controller.md#measurements).
+3.3-6.4 s (`RecoveryTimeBenchmark` with 30 generations). See also [the controller's figures](metadata-log.md#recovery-times-and-large-states).
 
 Failback sent the old leader 1,003,993 bytes for a difference that took 1,002,759 bytes to follow (`RunbookTest`).
 [Tail recovery](../docs/tail-recovery.md) has the bytes of a large tail.
+
+## The steps and their classes
+
+The numbers are those of the manual's [diagram](../docs/failover.md#the-sequence-of-a-failover).
+
+| Step | What happens | Code in `protocol` |
+|---|---|---|
+| 1. Lease | Every 0.4 s the leader's controller asks each member that answers it for a grant. A member, the leader included, grants to one leader at a time. A renewal waits for no Raft commit. Nodes get the lease with their heartbeats, and a primary checks it after each commit | `OwnGrant`, `Leases`, `RenewalPipeline`, `LeaderAuthority`, `NodeLeaseTracker` |
+| 2. Election | Once its grant has expired, a member asks for pre-votes and then for votes. Each waits 2 s longer than the one before it. A vote expires with one lease | `ElectionTimer`, `Election` |
+| 3. Promotion | One metadata entry begins the epoch, rolls the streams over and makes reads `incomplete`. It needs nothing from the old leader | `Leadership`, `RoleChanges` |
+| 4. First lease | The new leader merges a member's catalog changes, and then counts that member's grant. Writes resume once each of its nodes knows the epoch or has lost its [catalog lease](../docs/controller.md#the-catalog-lease) | `CatalogAdoption`, `Leases`, `CatalogLeases` |
+| 5. Reports | Each member enters the epoch and hands over its indices and the [tail](../docs/tail-recovery.md) of each shard, and then follows | `MemberReports`, `TailSources` |
+| 6. Proof | The report of an epoch's leader, under the UUID with which it led, proves that epoch. Members exchange the epochs that they know, so one that the new leader never followed needs a proof too | `EpochProofs` |
+| 7. Completion | With every report and every proof, `incomplete` clears. A copy claims freshness again once the leader has confirmed it after that | `CompletenessMonitor`, `ReadAdmission` |
+
+Older generations change their role in the seconds after that,
+unless they are [frozen](../docs/failover.md#frozen-generations), and an update or delete in one waits for it. A leader that has no seeds for a follower connects to the addresses that the follower announces.
+
+In a switchover, the leader first merges the successor's own tail. The leader
+resumes 3 s after the successor has given up or fallen silent. Without a group, a leader that has already voted resumes once the successor answers, 8 s or more after the vote; if it stays dark, promote the leader.
+
+An unfollow during a promotion makes that promotion fail with 400. A member of a group is never refused, and elections ignore the rule. It can hold an unfollowed index only if it entered the group under an earlier release, or while it led.
+
+`./mvnw -pl system-tests -am test -Dtest=FailoverBenchmark` times failovers and switchovers under load.

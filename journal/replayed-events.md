@@ -102,3 +102,13 @@ the end, the ratio would be about 1.09 on a single copy (extrapolated), and less
 Two gaps in the first version were found by reading it again. It summarized only the timestamp column, which a flush drops for deleted
 events and which a mapping can turn off. A tail could therefore bring back a deleted event, and such a stream had no protection. The scan
 now reads the history for the operations that the column lacks.
+
+## Time ranges
+
+A rolled-over generation takes no more creates with an id. About two seconds after the rollover, each primary waits for
+its last write to commit and summarizes its timestamps. The catalog keeps up to 16 **time ranges** per generation. They
+leave out the gaps around outliers, so a device whose clock says 2099 does not put live events into an old generation's
+ranges. A later write to the generation, such as a merged tail, widens the ranges before it is logged.
+
+The coordinating node reads the timestamp of each create that has an id. It asks the primaries of the window and of the
+generations whose ranges match, in parallel and without the source, and then writes the events that none of them holds.

@@ -86,3 +86,83 @@ With 67,200 shards on one node, all active after a restart, answering one probe 
 a fixed rate, so they queued, and the followers' staleness reached 141 s. Limiting unanswered probes at the
 receiver would also have limited its keepalives and its pipelining across regions. The source now answers only the
 newest probe at each flush, and spaces its answers by the number of active feeds.
+
+## The rules in detail
+
+### Roles
+
+`CopyRole.Kind.canBecome` is the transition table. Within a term no transition leads back, so a copy is elected at most once
+per term and boot. A restart ends the term unless the shard is frozen.
+
+```
+                 +--> BACKUP <--> SEARCH_REPLICA
+ a new term -----+
+ (in any role)   +--> CANDIDATE --wins--> ELECTED_PRIMARY --a majority joins--> ACTIVE_PRIMARY
+                          |                      |                                    |
+                          +----------------------+------> RESIGNED_PRIMARY <----------+
+
+ any role --> CLOSED, when the copy is replaced or leaves the placement
+```
+
+An active primary takes client writes in the leader cluster, and pulls from the leader's primary in a follower cluster. A
+primary resigns when its copy fails, or when its upstream changes during a rebuild.
+
+The protocol runs on the thread `replication`, which never blocks. `ProtocolAccess` throws if another thread touches its state.
+
+### Writes
+
+A *subscription* and a *feed* are the two sides of one copy's intake from another, and all those between two nodes share one *session*.
+In the leader cluster, every node first
+   fsyncs its log's position too, so that later damage to the frame cannot pass for an interrupted write. The primary keeps 1 MiB of applied records in memory for it, and reads older ones from its
+files. A session has a window of 16 MiB, of which catching up may use half.
+
+### Elections
+
+A copy that was
+bootstrapped or damaged may know no terms. It abstains, and without a reliable majority the winner must reach its committed end.
+
+An operation may be missing if the voters that were removed, or whose lost log the best log does not cover, form a majority. It may
+also be missing if one abstaining voter completes that majority, because a snapshot of a running node's disk looks like a crash.
+A damaged voter's log of an earlier term cannot win against a term that has committed, however long it is.
+
+In the leader cluster the winner of an election of the second kind also waits for a new [incarnation](../docs/failover.md). No id is then
+used twice, and followers return what they still hold. The winner also waits for a new incarnation unless it has the whole log of the former primary, whose
+uncommitted records could return with a restore. That makes no read incomplete. Inherited records commit only once a majority has reached the start of the new term.
+
+### Restarts
+
+A node checks its log before it registers, and then reads it again to load the unflushed records of the copies that are still placed on it.
+If they exceed the memory tail budget, as after the loss of a copy's files, it first flushes the committed ones.
+
+`BootValidator` also requires that the log has the end that the clean shutdown recorded. A node confirms its boot to the controllers once the boot record is durable, and only then starts its copies. A disk from before a confirmed boot
+is therefore an old one, and its voters have an [unknown loss](../docs/damage.md#how-damage-is-found), as on an empty disk. A crash during a boot leaves no such evidence.
+If a node has confirmed no boot yet, and its disk has missed one, its copy first takes the further committed records of the shard's search replicas and learners
+before it leads without a reliable majority. It waits for each of their nodes, unless that node is removed.
+
+### Rebuilds
+
+A source refuses a subscriber whose digest differs from its own. It also refuses one that should download the stored commit
+instead of replaying history: an empty copy, a copy that lacks more than a million operations and half its own size, or a
+follower without a retention lease. The subscriber then builds a replacement beside its copy (`Rebuild`):
+
+1. A follower's primary makes the upstream's history its region's stored commit. This fails, and is retried, for as long as the
+   upstream has not [merged the copy's tail](../docs/tail-recovery.md).
+2. The copy downloads the stored commit, verifies it and opens it.
+3. A follower's primary checks that the replacement's high-water marks cover its own.
+4. One rename installs the replacement, and the old copy is deleted.
+
+A follower's primary then leads on without an election, which the backups' refused history would win. If the replacement is not
+longer than that history, the primary first obtains the next term, so that later elections prefer the new one. A failed rebuild is retried after a delay that doubles from 0.25 s to 8 s.
+
+### Vouches and idle copies
+
+Shards that lag the freshest by over 700 ms get further vouches of their own.
+A source answers only the newest of its queued probes, and waits 5 microseconds per active feed between answers.
+
+Each period in which the leader is complete has a random completion id in the cluster state. A node whose state is complete accepts
+a vouch only from a source with the same id, and passes on no freshness from before it had that id. A restored leader's vouch
+therefore never counts under a catalog from before the restore.
+
+A flushed copy without events for a second becomes idle. Idle copies with the same sessions share one freshness value, and no
+tick or probe visits them. This is correct only if a copy leaves its group before it changes, so every event enters through
+`ShardCopy.handleEvent`, which also checks its invariants. A violation fails only that copy. A session of [frozen](../docs/failover.md#frozen-generations) copies alone probes every 45 s.

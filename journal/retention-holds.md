@@ -38,3 +38,23 @@ its users no longer had. A tombstone now makes an index count as unknown. Then t
 
 Of 40,000 further seeds, one found [hold-2](bugs/hold-2-override-undoes-longer-policy.md). Seed 92001220 of the default mode, at 228c767e, was an error of the checker. A stream had lost its template, so its
 next generation inherited the hold, and the checker took that for a template's unlimited retention. It now compares with the held policy. The inheritance stays, because the write index is then the only record of the policy.
+
+## Policies of two clusters
+
+A merge holds an index if:
+
+- the index had a longer retention in the cluster that held it. No policy, or a missing one, is the longest;
+- the other cluster had made a change to its policy or policy name that would keep it longer, and that change lost the merge;
+- it was created from a template while the other cluster had one that names another policy, unless a user has named its policy since.
+
+These cases copy a policy or a template, and each logs a warning.
+
+| Case | Result |
+|---|---|
+| The leader's policy or component template, new or changed, would shorten the retention of a follower's local data | The local indices and templates move to a copy of their former policy, `NAME-local-NUMBER`. If that was missing, the copy is the new one without its `delete` phase |
+| The leader's index template would do so for a local stream's later generations | A copy of that template, `STREAM-local-NUMBER`, matches only this stream, has the highest priority and names the former policy. Delete it to let the leader's apply |
+| Two leaders each created or changed a policy of one name, or one of them had local data before its promotion | The later leader's policy gets the name. Streams and templates that did not have this policy in its author's cluster keep their retention through the same copies, and existing indices are [held](../docs/lifecycle.md#holds) |
+| At an upgrade from 0.2.0, local data names the leader's policy although a longer `NAME-local-NUMBER` exists | It moves to a copy of the longer one |
+| A promoted follower's local template or policy matches what it followed | The followed streams and indices keep their retention through the same copies |
+| Two plain indices are merged | The result has the longer policy, or is held |
+| A cluster with data joins a group | Its own policies stay local. Its adopted indices that name one are kept until you create that policy on the leader or name another |

@@ -51,3 +51,23 @@ nearly twice their size in the log. Text is now reduced to word codes first, and
 
 Generated text still takes 8% more than in the log, which codes words in bits. The larger dictionary takes 0.7 MB of heap, and the first hit in a
 cold segment has to read it.
+
+## Measured cost
+
+One thread of a busy 32-core AMD EPYC virtual machine ran three passes. Bytes include the sequence numbers and checksums, and exclude the
+dictionary. A hit opens a random block, verifies its checksum and decodes one row.
+
+| Events | Order | In the log, B | Row, B | Dictionary, KB | Encode, us | Verify, us | Hit, us |
+|---|---|---|---|---|---|---|---|
+| History, 1,000,000 | Shipment | 32.4 | 15.1 | 1.6 | 3.4-3.8 | 1.7-1.8 | 4.7-6.3 |
+| | Time | | 27.3 | 1.5 | 2.4-2.8 | 1.0-1.4 | 4.0-4.3 |
+| Logs, 300,000 | User | 42.6 | 35.0 | 1.0 | 3.7-4.8 | 1.6-2.4 | 5.9-6.8 |
+| | Time | | 35.9 | 1.0 | 3.6-3.7 | 1.3-1.8 | 4.4-5.1 |
+| Freight with 2 KB of text, 30,000 | Time | 365 | 393 | 89 | 21-29 | 8-12 | 10-19 |
+
+```sh
+./mvnw -q -pl cli -am package -DskipTests
+# Arguments: schema or NDJSON file, minimum event bytes, event count, sort fields
+java -Xmx5g -XX:+UseParallelGC -cp 'cli/target/test-classes:cli/target/classes:cli/target/lib/*' \
+  dev.convoy.cli.bench.RowBenchmark freight 0 300000 shipment_id @timestamp
+```

@@ -15,3 +15,9 @@ Besides, a proxy answers 502 or 503 by itself while it reaches no node. No node 
 They were never acknowledged, so no promise of Convoy is broken; the fault is the shipper's.
 
 The manual therefore requires a direct connection or a TCP load balancer for rsyslog. Both pass the headers and the end of the connection on.
+
+## The rule
+
+rsyslog retries only after a failed transfer, whatever the status. If a bulk or one of its items gets 408, 429 or 503, a node therefore ends the
+connection one byte before the announced end of the response, and rsyslog sends the bulk again. A node recognizes rsyslog by `Accept: */*`,
+`Content-Type: application/json; charset=utf-8` and the absence of `User-Agent`. The manual's example draws the id before the action, so that a disk queue stores it.

@@ -90,3 +90,10 @@ keeps that one generation per stream (`UnfencedLeaders`). The index's `incomplet
 returns empty clears the flag, and can still return with its disks. The proof of its epoch decides too.
 
 A clock skew is a metric and an alert, but no health problem, because it no longer puts any copy at risk.
+
+## Ages from 0.1.0
+
+At the upgrade, ages continue from the wall clock. If that is more than two hours past the newest index's creation, they continue from that creation instead.
+Retention counts no time from before that upgrade, since any part of it could be a jump of the clock. An index of 0.1.0
+is therefore kept for up to twice its `min_age`, and a follower counts from when it first mirrors such an index. If the disks
+cannot hold that, delete the oldest indices by request.

@@ -21,3 +21,10 @@ with copies at the start. Its transport threads stayed at 0.15-0.3. So the cost 
 
 A search that a replica answers still asks the voter for the older generations, so the voter keeps its transport cost, and the coordinator sends one more request. Shards are ranked by their count of searches, so a
 few heavy searches a second add no replica.
+
+## The thresholds
+
+A node that uses 65% of its CPU gives its most searched shards a search replica on the idlest node of its zone, if that uses under 40%. Such a shard belongs to a write index or a plain index, and
+has 50 searches a second and 15% of the node's. A node gets one such relief in 15 s, and a shard at most four replicas in a zone. The next generation inherits them.
+
+A replica is removed after ten minutes in which it was hardly searched, or no copy in its zone was on a node above 40%. A rolled-over generation keeps it for about an hour.

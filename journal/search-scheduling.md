@@ -66,3 +66,55 @@ cores, and rounds differ by 20%, so a change below about 5% is not resolved.
 | The same, in reverse order, force-merged, with 18 rounds of searches | 5.7, 5.7 | 57, 59 |
 
 The second row looked like a regression. Its two nodes may have had different segments, which the third row rules out.
+
+## All threads
+
+N is the number of cores. The threads marked * are single loops or lie below the server, so their component starts and stops them.
+
+| Name | Count | Runs | May block |
+|---|---|---|---|
+| `http`*, `http-accept`* | N/2, from 2 to 8; 1 | HTTP, writes of up to 1 MiB, searches for up to 5 ms, and their connections or until a block is missing from the page cache | No |
+| `transport`*, `transport-search`* | A few each | Messages between nodes; the reads among them, and short searches for other nodes | No |
+| `transport-metadata`* | 1 | Heartbeats, Raft, leases and the catalog's messages | No |
+| `request-worker` | N | Large or compressed bodies, large bulks, and `pretty`, `filter_path` and gzip after the first 2 ms | No |
+| `tls-handshake` | As `http` | The key exchange and signature of HTTPS connections | No |
+| `listing` | 2 | Requests that list mappings, settings, templates, policies or many copies | No |
+| `admin` | 2 | Statistics of copies, metrics | Yes |
+| `search` | N, up to 4N | Searches, gets and their responses | On page faults |
+| `search-slice` | Up to N-1 | Parts of long scans, aggregations and fetches, on cores that neither searches nor other work of the node use. A slice ends after its current part when its core is needed | On page faults |
+| `block-prefetch` | Up to 64 | Parallel reads of the row blocks of one sealed segment's hits | Yes |
+| `search-prefetch` | Up to 32 | Parallel reads of the next shards of a lookup that has waited for the disk | Yes |
+| `search-timer`*, `search-quantum`, `search-replay` | 1 each | Hedging and cancellation; the scheduler's timer; the warm-up of a cold node | Only the last |
+| `replication`* | 1 | The replication protocol of every shard | No |
+| `packer` | 1 | Packing records for followers | No |
+| `shard-worker`, `id-check` | N each | Validating writes, a large request on several at once; applying records; reading history. Checking ids | Briefly |
+| `shard-compact` | N/2 | Compactions. Those that no user requested take N/16 of the threads, at least 1 | Yes |
+| `shard-flush`, `-rebuild`, `-merge` | N/4, N/4, N/8, at least 2 | Flushes, file removal; replacing copies; merges | Yes |
+| `shard-disk`, `segment-scrub`, `log-write`*, `wal-write`*, `wal-delete`*, `segment-unmap`* | 1 each | File operations that the threads above must not wait for | Yes |
+| `controller-leader`* | 1 | The controller's transactions | On Raft |
+| `controller-timer`, `metadata-…`, `catalog-decoder`, `shard-sampler`, `load-sampler`, `write-detours`, `write-warm-up`, `time-ranges`, `disk-monitor`, `clock-monitor`, `thread-priority` | 1 each | Timers and serial steps of the control plane | Briefly |
+| `raft-handler`, `store-upload`, `store-download`, `store-import`, `store-copy` | On demand | Raft requests; chunks of the object store, within their heap budget | Yes |
+| `store`, `reconcile` | Virtual | Sequential workflows: bootstraps, uploads and merges of tails | Yes |
+
+## Admission, and a cheap search beside heavy ones
+
+A task moves down only when another needs its slot, and keeps its thread. If the lower level is full, the search stops after 32 more deadline checks and starts
+again in its turn, or gets 429 if 64 have waited there, one for 500 ms. A node admits 4,096 reads, and none while 256 wait to start, one for 500 ms. Once that queue has not emptied for 1 s, the limits
+are 64 and 100 ms. The coordinator tells the other nodes within about 50 ms, and
+does the same for a hedged request that lost. A node also cancels the reads of a coordinator that disconnects.
+
+The table gives the measured latency of a cheap aggregation, sent open-loop at 100 a second, in runs of 20 s on a warm JVM. Every heavy
+client repeats a search with 50 `percentiles` aggregations, which takes about 6 s. The node had 3 GiB, a million events and four cores of a
+32-core AMD EPYC virtual machine, which it shared with other work at a load average of 24 to 31.
+
+| Heavy clients | Median, ms | p99, ms |
+|---|---|---|
+| 0 | 1.7 | 5.5 |
+| 4 | 3.2, 2.5, 1.9 | 23.3, 15.7, 9.3 |
+| 16 | 2.2 | 36.9 |
+
+In the first 20 s of searches on a new JVM, four heavy clients gave a p99 of 58 ms.
+
+```
+./mvnw -pl system-tests -am test -Dsurefire.failIfNoSpecifiedTests=false -Dtest=SearchIsolationBenchmark -Dcores=0-3
+```

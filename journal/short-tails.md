@@ -99,3 +99,15 @@ The last run was shorter and on a less busy machine, so it does not prove the re
 [Earlier runs](sustained-overload.md) with half the heap and more CPU time had 4 s; the cause was not examined. A node without `LimitNICE` runs ZGC as an equal.
 
 Not measured: G1 under the same overload, and ZGC with every heap budget full. ZGC has no compressed pointers, so objects exceed the budgets' estimates by more than with G1.
+
+## The priorities
+
+| Threads | Scheduling |
+|---|---|
+| `http`, `transport`, `replication`, `wal-write`, `shard-worker`, `id-check`, `request-worker` | From Linux 6.12, they preempt other threads when they wake |
+| `search`, virtual threads | Nice 5 |
+| ZGC | Nice -10 while the heap is over 75% full |
+| Flushes, merges, compactions, uploads, snapshots, the term directory, scrubbing and the optimizing compiler | `SCHED_IDLE`, while the others leave a tenth of a core |
+
+If background threads get less, flushes and the compiler have nice 0, and the others nice 10 for the first 30 s; `convoy_background_idle_priority` is then 0. A wait for a shard lock lifts its owner.
+`write-warm-up` compiles a primary's code from writes that its node coordinates.

@@ -120,3 +120,29 @@ At 8ab20875, `--freeze` passed 300 seeds from 153,010,000, and the default mode 
 the leader became complete probably hides it, and the seeds below level 3, which lacked that rule, are gone. That is a guess. `UnprocessedFailoverTest` tests the rule directly, but does not show that it is needed.
 
 At 8cfc7491, `--local` passed 5,000 seeds from 158.4M. The default mode failed [one](bugs/retention-3-merged-generation-keeps-shorter-policy.md) of 5,000 from 158.3M.
+
+## The scenarios
+
+| Share of seeds | Scenario |
+|---|---|
+| 24% | Three to six nodes per region, with home as the fixed leader |
+| 24% | The same in a failover group, with region outages and manual promotions |
+| 32% | One index under 5 to 50 faults per second, which interrupt its elections and voter changes |
+| 20%, the multiples of 5 | Regions of one or three nodes, with or without a group, under two minutes of the faults of whole regions |
+
+A region loses data on one node at a time: the next loss waits until every voter has caught up. A crash meanwhile can quarantine a
+shard, which the operator then repairs with `accept_data_loss`; no invariant excuses a lost write for that. Some faults of whole regions are
+sequences that random choice would rarely produce, such as restoring the voter of an election and letting it reach the deposed leader.
+Afterwards a simulated operator follows the [runbook](../docs/failover.md#runbook). It accepts a loss only for an epoch that can never be proven.
+
+In half of the seeds that fail whole regions, users also change policies, templates and the policies of indices on every leader.
+`--catalogs` runs those commands on three catalogs without nodes or a group. Its followers keep local data, templates and policies, and
+promotions, reports and mirroring occur in any order.
+
+With `--local`, three regions without a group also create, unfollow, write to and delete streams and indices of the same few names, and
+change their patterns, under partitions, restarts and promotions. Further promotions or a new group then unite the catalogs. When either is refused, the operator deletes the unfollowed indices.
+With `--reunions` in place of `--local`, it forces the promotion instead, which joins their copies. `LocalDataChecker`
+requires each write in an index or in the conflict stream, unless a request removed it by the rules of [the catalog](../docs/catalog.md). `--catalogs --local` adds
+the unfollows, deletions and patterns to the changes of templates and policies.
+
+`MAJORITY_DURABLE` is checked until the first fault, and `CONDITIONS_HOLD` until the first `accept_loss`, restore or manual promotion. On 30 idle cores, 5,000 seeds take about 75 s.

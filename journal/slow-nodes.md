@@ -76,3 +76,30 @@ Handovers stay. Two sets make a week 134,000 shards instead of 67,000, the catal
 In a run with a mean steal of 10%, `CPU_STEAL` stayed at its limit of a third in all three regions, beginning with samples from the nodes' start, and with about 50 changes in 12 minutes. A third of the coordinators failed the load balancer's check,
 and write primaries with 22%, 29% and 36% steal kept their roles, because no room was left. Nodes that take no writes as primaries now get only an eighth. [Later samples](primary-selection.md) changed that to a fifth, with an exception for the worst,
 and steal from a node's start no longer counts.
+
+## The thresholds
+
+About once a second the Raft leader asks all nodes for their load and how long their log's
+current fsync has waited. It also has them probe each address whose connection has closed, and in every fifth round one seed of each other cluster.
+A symptom counts only if other nodes lack it in the same round, so general overload or a dead peer impairs no node.
+
+| Impairment | Condition |
+|---|---|
+| `SLOW_LOG` | In 4 of 8 rounds the fsync had waited for 2 s, and for under 1 s on most data nodes |
+| `FAILED_LINK` | In 3 rounds in a row the node did not reach an address that another node reached. Within a cluster, both ends are impaired. If over a tenth of the nodes, and at least three in several zones, miss an address, only its own node is |
+| `ISOLATED` | The links to most other nodes of the cluster have failed. Their other ends are not impaired, and this node's `/_failover/writable` answers 503 |
+| `THROTTLED` | In 3 of 6 rounds the process was stopped for 20% of the time, and four times as long as the median node. Collections do not count |
+| `CPU_STEAL` | In 4 of 6 samples the host took 20% of the machine's runnable time, and twice the median of equally loaded machines, or three times if they are idle. In the leader cluster also: it took 15% of all time, twice the median and more than from 85% of the nodes, unless its primaries answer within twice the median time. A node's first 40 s do not count |
+| `SLOW_COMMITS` | In 4 of 6 rounds its primaries typically answered after 40 ms, and four times as late as the median primary, without having more load, while the median primary took under 25 ms |
+
+An impaired node hands each primary to a voter that is not impaired and has caught up, and gets new copies last. If it is isolated or its fsync
+has waited for 10 s, the controller replaces the remaining primaries after 5 rounds. It replaces those of a throttled node at once. A Raft leader that is throttled or has a failed link passes that role on too.
+Primaries of rolled-over generations move at 250 a second. Failed links and throttling impair at most about half of the nodes.
+An impairment ends after 20 rounds without a symptom. [Health](../docs/operations.md#health) names the node and the cause.
+
+A node with one of the last three is *slow*. Its `/_failover/writable` answers 503 while most nodes are not slow. It recovers after 30 rounds, and each relapse of a write primary multiplies
+that by four, up to an hour. `CPU_STEAL` and `SLOW_COMMITS` affect at most a third of the nodes, or a fifth for steal under 35% on nodes that take no writes as primaries, and move no primary of a rolled-over generation.
+
+A shard without an unimpaired voter keeps its primary. When a link fails, within 0.8 s, a node that reaches a primary only
+through a third node sends its writes that way. `convoy_write_detours` counts those primaries.
+Slow nodes and detours need [feature level](../docs/upgrade.md) 4.

@@ -100,3 +100,16 @@ Both miss 80% and 1.2 times. A restore crosses the link twice, so its data rate 
 - A corrupt latest catalog blocks the listing of the repository. The roots have the indices, so a repair could rebuild it.
 - `_erasure` names repositories, not the snapshots that hold a deleted document.
 - A successor cannot delete a lost cluster's snapshots one by one.
+
+## Rules and their classes
+
+The shards flush, and one data node copies and verifies the objects that the repository lacks. An unchanged shard, such as that of a sealed generation, costs no request.
+
+The entries of `convoy-conflicts` follow a restored index. They are [erased](../docs/tail-recovery.md#conflicts) only by deletions after that stream's restore,
+so the order of the restores does not matter. Under another name, the stream keeps every entry.
+
+| Class | Job |
+|---|---|
+| `RepositoryEntries`, `RepositoryOperations` | The controller's records, attempts and schedules |
+| `RepositoryRules`, `GarbageRules` | The layout, and what an attempt may write and delete |
+| `RepositoryAttempt`, `SnapshotCapture` | One attempt, and its copying of shards |

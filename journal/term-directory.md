@@ -72,3 +72,22 @@ three alternating runs on a busy machine, before targets were cached. The bypass
 | 1.5 | 383, 406, 338 | 1,703, 1,672, 1,710 |
 | 30 | 479, 311, 318 | 1,735, 1,599, 1,232 |
 | 1.5, two generations, about three hits | 106, 101, 101 | 210, 208, 198 |
+
+## Delays and cost
+
+A thread that takes at most half a core indexes a shard once it is flushed and has had no write for four seconds, or for two minutes
+if its index has not rolled over. Any later write makes searches open the shard
+again until it is indexed anew. That delay doubles each time, up to ten minutes, and is at least 100 s per million operations. Merges and sealing keep a shard covered. The directory is not updated while the disk has less than 256 MiB plus four times the
+size of a rewrite free.
+
+These are measured on one node with one stream of 168 generations of 50,000 events, on a busy 32-core AMD EPYC virtual machine. Shipments live for
+72 generations. The events have two keyword fields, and each further field with many values adds to both figures.
+
+| Events per shipment and generation | Disk per event | CPU to index an event |
+|---|---|---|
+| 1.5 | 0.81 B | 0.44 us |
+| 30 | 0.10 B | 0.09 us |
+
+```sh
+system-tests/src/test/python/term_directory_benchmark.py bin/convoy --events-per-shipment 1.5
+```

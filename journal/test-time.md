@@ -98,3 +98,17 @@ With `--commit`, only `VIOLATION` shows a bug: a script that uses a newer reques
 
 Reading found no way to drop a test or to hide a violation. Two gaps are as before. A missing program skips its tests, also under `.ci/run`.
 A script passes after up to two setup errors, although a timeout can be a liveness bug; only its progress line shows the attempt.
+
+## The rules of the runner
+
+A run fails if a class named `*Test` has no test, or if a discovered test reports no result.
+
+| Topic | Rule |
+|---|---|
+| Jobs | One process for each package of unit tests, simulator class, script, and system test with its own cluster. Classes that share a cluster are one job |
+| Order | Longest first, by `costs.tsv`. A job that is not listed gets the cost of the closest names. `bin/test --all --update-costs` rewrites the table, and every run leaves a copy among the logs |
+| Admission | Jobs that depend on time fill 75% of the cores in the CPU affinity or the cgroup quota, both by the table and as measured. The linters and the tests of `model`, `protocol` and `simulation` use the rest at a low priority. All together fill at most 70% of the memory. `--jobs N` limits their number |
+| JVMs | Cluster processes run from a copy of the jars, with C1 only and, from three cluster jobs on, ahead-of-time caches. Earlier releases, and the scripts in `memory`, `overload` and `stalls`, run with the product's options |
+| Ports | Each script reserves 300 free ports, from `--base-port` (10000) up |
+| Earlier releases | `bin/build-release` builds each from the Git history once, into `~/.cache/convoy/releases` or `CONVOY_RELEASE_CACHE` |
+| Cleanup | On Linux, the processes that a job leaves behind are killed |

@@ -96,3 +96,19 @@ Every third seed uses those. Its regions keep their stores for the other indices
 - A restored generation cannot return into its existing stream. Adoption orders generations by origin, and a restored one has a new origin.
 - The catalog's memory budget does not count detached indices. Their number is bounded, and they share mappings.
 - The simulator's undelete runs have no fault that destroys data, no `accept_loss` and no generated ids.
+
+## The steps of a restore
+
+The rules are in `protocol.controller.restore`, and `GarbageRules` decides what the store may delete.
+
+1. The data nodes copy the snapshot's objects inside the store, and verify each. `GET /_restore` shows the copied shards and bytes.
+   This continues after restarts and outages. `DELETE /_restore/{id}` cancels it.
+2. One catalog change publishes the whole stream or index.
+3. Its copies download the objects, as `GET /_cat/recovery` shows. A copy on the leader answers no read before that.
+   Followers import the index like any other.
+
+After a failover, a restored index and its later writes are [recovered](../docs/tail-recovery.md) like any tail. It is never merged with another index
+of its name, and no stream gets two copies of one generation: the returning one gets a `-recovered-` name.
+An alias keeps one copy: that with its own name, and among those the original.
+
+Without a store, a restore links the files of the kept copies. Below `limits.low_free_disk`, the oldest tenth of a node's snapshots expires each second, with a warning. A [voided deletion](../docs/catalog.md#merging-catalogs) ends its own.

@@ -104,3 +104,23 @@ The first guess blamed that deletion, and the second the order of forming the gr
 
 The cause was the rule that makes deletions final. It began a branch's first change as soon as the leader had a possible successor. A joiner's higher incarnation then began a second branch, and a catalog with marks of two branches names with a suffix.
 A catalog without marks has no deletions, so the rule now waits for the first change. 12 of 12 local clusters had plain names, the five tests are strict again, and `FirstBranchNamesTest` fails without the fix.
+
+## What level 4 switches on
+
+The enum `Capability` has the whole list.
+
+| Capability | From level 4 | Before |
+|---|---|---|
+| `RESTORES` | [Undelete](../docs/undelete.md) and [snapshots](../docs/snapshots.md) | A deletion is final, and registering a repository gets 400 |
+| `PACKED_FRAMES` | Records reach followers [packed](../docs/formats-packing.md) | An event takes about 80 B more traffic |
+| `DORMANT_SESSIONS` | Frozen copies are probed every 45 s | Every 100 ms |
+| `SEARCH_INDEXES` | Segments have [value orders and impacts](../docs/formats-index.md#column), and [sealed ones](../docs/formats-sealed.md) more columns | Ranges and ranking scan. Files of that time stay so until they are rewritten |
+| `OMITTED_COLUMNS` | A backup that nobody searches [writes only the history](../docs/storage-engine.md#copies-that-nobody-searches) | It writes all columns |
+| `SLOW_NODES` | [Slow nodes](../docs/placement.md#impaired-nodes) hand over their primaries | They keep them |
+| `AUTOMATIC_REPLICAS` | Busy nodes get [automatic search replicas](../docs/placement.md#automatic-search-replicas) | Only the setting adds replicas |
+| `WRITE_RELAYS` | Writes go around a failed link through a third node | They wait about 15 s for a handover |
+| `WRITE_ALIASES` | Aliases take [`is_write_index`](../docs/api.md#aliases) | It gets 400 |
+| `EXPORTED_TEMPLATES` | The further [field types](../docs/mappings.md#field-types), settings and keys of Elasticsearch's templates and policies | They get 400 |
+| `RETAINED_TAILS` | A leader [keeps the copies](../docs/catalog.md#when-a-change-is-acknowledged) of any deleted index for a successor | Those of backing, merged and formerly local indices are removed at once |
+| `LONG_READ_LEASES` | Without a group, a [read lease](../docs/failover.md#setup) lasts 8 s | 5 s |
+| `PLACEMENT_VERSIONS` | A new shard's copies [record](../docs/formats-node.md) the version of their placement | A node cannot tell them from the copies of a deleted index with the same UUID |

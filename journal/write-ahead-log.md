@@ -48,3 +48,14 @@ fsync would do nothing. Opening the log therefore writes the last group again be
 Two cases remain that the log does not detect. The loss of the oldest segments looks like a deletion by the log itself, and the boot finds
 it as a gap in each copy. Damage to the last group passes if a power loss also dropped both records of its sync, which is why a shard's only
 copy [syncs the second file](bugs/journal-6-last-log-group-lost-silently.md), as every voter of the leader cluster [now does](bugs/residual-15-two-disk-faults-lose-last-group.md).
+
+## Retention
+
+The write-ahead log has segments of 32 MiB. Each starts with a checkpoint, which repeats every record that no index has been
+given yet. `LogRetention` deletes the earlier segments once that checkpoint is durable, each copy has flushed its other records,
+and the records of each failed copy have been saved. When the log exceeds four times the memory tail budget, or 1 GiB, the
+copies that hold it back are flushed.
+
+The write-ahead log can still hold what a compaction has dropped. The node then starts a new log segment, flushes its copies and
+deletes the earlier segments, at most once a minute. It also does so hourly, which removes the records of deleted indices. A
+[set-aside copy or corrupt log](../docs/damage.md) keeps the erasure pending until it is deleted.

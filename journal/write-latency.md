@@ -173,3 +173,7 @@ crossings are 128 B.
 **TLS** at 20,000 events/s and 500 searches/s: 143 against 145 us per event, and 303 against 300 B.
 
 **2 KB events** cost about 7,700 B until their text was stored as words; see [record-codec.md](record-codec.md).
+
+## The stages in the metrics
+
+These are the values of the label `stage` of `convoy_write_stage_seconds`. A bulk on its coordinator: `receive`, `parse`, `route`, `primaries`, `render`. Each of its requests to another node: `primary_request`, and on that node `queue`, `validate`, `loop` (waiting for the replication thread), `commit`, `respond`. A log frame: `fsync`. A frame for followers: `packer_queue`, `pack`.

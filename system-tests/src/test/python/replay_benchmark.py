@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the CPU time of creates with ids on one node per build. See docs/exactly-once.md."""
+"""Measures the CPU time of creates with ids on one node per build. See journal/replayed-events.md."""
 
 import argparse
 import collections

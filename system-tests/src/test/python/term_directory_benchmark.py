@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the term directory of one node, and checks each answer. See docs/term-directory.md."""
+"""Measures the term directory of one node, and checks each answer. See journal/term-directory.md."""
 
 import argparse
 import collections

@@ -499,7 +499,7 @@ final class LocalDataChecker {
         && deletion.cluster.getEpoch() < getEntryEpoch(write);
   }
 
-  /** The model of a leader's deletion in docs/catalog.md. */
+  /** The model of a leader's deletion in journal/catalog-merge.md. */
   private boolean mayDelete(Deletion deletion, Write write) {
     long entryEpoch = getEntryEpoch(write);
     if (!Leadership.isLeader(deletion.cluster) || deletion.cluster.getEpoch() < entryEpoch) {

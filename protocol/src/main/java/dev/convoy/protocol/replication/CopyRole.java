@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * The part that a copy plays in its shard's current term. {@link Kind#canBecome} is the transition
- * table, and docs/replication.md has the diagram.
+ * table, and journal/replication-protocol.md has the diagram.
  *
  * <p>A rebuild is not a role: a follower's primary keeps serving its backups during one.
  */

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
-/** Fills small file systems. It mounts them, so run it as docs/damage.md describes. */
+/** Fills small file systems. It mounts them, so run it as docs/testing.md describes. */
 @EnabledIfSystemProperty(named = "mounts", matches = "true")
 class FullFileSystemTest extends FaultScenario {
   private final List<Path> mountPoints = new ArrayList<>();

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Sends a 1 GiB node a seeded mix of every endpoint at its limits, from slow and disconnecting
- * clients, while one ordinary client writes and searches. docs/limits.md lists the properties.
+ * clients, while one ordinary client writes and searches. journal/overload.md lists the properties.
  */
 class OverloadSoakTest {
   private static final Duration DURATION = Duration.ofSeconds(Long.getLong("soak.seconds", 30));

@@ -19,7 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
-/** Measures a cheap aggregation, sent open-loop, beside heavy ones. See docs/threading.md. */
+/**
+ * Measures a cheap aggregation, sent open-loop, beside heavy ones. See
+ * journal/search-scheduling.md.
+ */
 class SearchIsolationBenchmark {
   private static final int EVENT_COUNT = 1_000_000;
   private static final int BULK_SIZE = 5_000;

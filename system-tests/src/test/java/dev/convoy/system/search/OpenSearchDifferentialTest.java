@@ -232,7 +232,7 @@ final class OpenSearchDifferentialTest {
     return expected;
   }
 
-  /** Removes what docs/search.md lists as different. */
+  /** Removes what docs/differences.md lists as different. */
   private static JsonNode normalize(Response response, Object request) {
     JsonNode body = Transcript.normalizeBody(response);
     List<String> ignored = new ArrayList<>(List.of("meta"));

@@ -29,7 +29,7 @@ final class Transcript {
   private static final String OVERRIDE_PREFIX = "convoy=> ";
   private static final String BODY_INDENT = "  ";
 
-  /** Properties that vary between runs, or that docs/search.md lists as different. */
+  /** Properties that vary between runs, or that docs/differences.md lists as different. */
   private static final List<String> IGNORED_PROPERTIES =
       List.of(
           "took",

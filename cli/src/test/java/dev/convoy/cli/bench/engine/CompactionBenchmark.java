@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 
 /**
  * Measures the CPU time of compacting one shard, and its size before and afterwards.
- * docs/storage-engine.md has the command.
+ * journal/compaction-engine.md has the command.
  */
 public final class CompactionBenchmark implements Callable<Integer> {
   private static final int BULK_SIZE = 100;

@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 
 /**
  * Measures one copy's CPU and disk cost per event on one thread, without a network. Bulks of 1,000
- * events are spread over the streams by Zipf. docs/storage-engine.md has the command.
+ * events are spread over the streams by Zipf. journal/memory-tail.md has the command.
  */
 public final class EngineBenchmark implements Callable<Integer> {
   private static final int BULK_SIZE = 1000;

@@ -6,7 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/** Counts the work of one node's reads. See docs/search.md. Thread-safe. */
+/** Counts the work of one node's reads. See journal/read-coordination.md. Thread-safe. */
 public final class ReadMetrics {
   private final LongAdder[] counts =
       Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
