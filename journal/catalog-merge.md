@@ -178,7 +178,7 @@ An expired generation is kept in this way only while a connected follower lacks 
 Below feature level 4, the copies of a backing index, of a merged index and of one that was local or unfollowed are removed at once, and the others when their holder is promoted.
 
 If a cluster's epoch is above that of the leader that it starts to follow, as after a
-restore, the leader first begins a higher one, like at a promotion. A follower with a [restricted certificate](../docs/security.md) cannot cause that, and waits if it has an index of its own. The first leader names backing indices `.ds-NAME-000007` until it is restarted as a whole, and at times only until a follower joins it.
+restore, the leader first begins a higher one, like at a promotion. A follower with a [restricted certificate](../docs/security.md) cannot cause that, and waits if it has an index of its own. The first leader names backing indices `.ds-NAME-000007` until it is restarted as a whole, or a follower joins after its first catalog change.
 
 ## Origins, marks and their classes
 

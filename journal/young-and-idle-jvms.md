@@ -21,6 +21,8 @@ The cache was trained on another seed of the same workload. A steady state gains
 
 The training has one region, so it leaves out the code of following.
 
+With G1 and a heap of 32 GB or more, the JVM logs an error and starts without the cache. `bin/train-jvm` trains for the collector of the node, so ZGC uses it.
+
 ## Idle
 
 Two regions of five nodes held 100 streams of three generations. A data node without a controller took 27 to 36 millicores, against a goal of 15. Each wake-up of a thread
