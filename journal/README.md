@@ -177,7 +177,7 @@ The [manual](../README.md#manual) describes today's.
 | [audit](audit.md) | A model's independent check of the promises |
 | [test-time](test-time.md) | Running all tests from one queue |
 | [package-structure](package-structure.md) | Splitting the largest packages |
-| [manual](manual.md) | The changelog, the link check and third-party notices |
+| [manual](manual.md) | What the manual keeps, the changelog, the link check and third-party notices |
 
-Models that had not written them reviewed the changes to checks: [in general](review-of-changed-checks.md), and those of [boots](review-of-boot-checks.md),
+Models that had not written them reviewed the changes to checks: [in general](review-of-changed-checks.md), [the checkers' corrections](review-of-checker-corrections.md), and those of [boots](review-of-boot-checks.md),
 [local data](review-of-local-data-checks.md), [restores](review-of-restore-checks.md), [retention](review-of-retention-checks.md), [freezing and versions](review-of-freeze-and-version-checks.md), and [the deletion of the levels below 3](review-of-checks-after-level-3.md).

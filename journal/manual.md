@@ -22,3 +22,18 @@ author's site, which would make a release depend on dozens of hosts. The jars ar
 The list does not name code that a library bundles, such as zstd in `zstd-jni` or the relocated classes of `ratis-thirdparty-misc`.
 
 An anchored pattern in `excludedGroups` did not match this project's own modules, and they failed the check for a missing license. The plain group id works.
+
+## What the manual keeps
+
+The manual and the changelog had 384 KB, and the goal was 240. A statement stayed if a user or an operator would act on it, if it is a promise or a limit, or if it specifies a format.
+
+| Option for the rest | Result |
+|---|---|
+| Denser sentences | Rejected. An earlier pass had done that, and left paragraphs that only their author could read |
+| Delete it, since the code has the rules | Rejected. A merge's cases or a detector's thresholds are spread over many classes, and the measured costs of components were nowhere else |
+| Move it to the end of the entry of its decision (chosen) | 315 KB, with a new sizing guide and a deployment of three regions. Those sections describe 0.4.0, and will age like any entry |
+
+The goal was missed by 75 KB. The formats take 49 KB, and the benchmark, its figures and the alert rules 33 KB. The other 36 pages would have had to lose another third, which is runbooks, reference tables and limits.
+
+A model ran the deployment page's commands from the release archive, on nine secured nodes and MinIO on one machine, without systemd and rsyslog. It then restored a stream from a snapshot, and undeleted one.
+That showed that a follower answers 503 while it copies a restored stream, and that the ahead-of-time cache works with ZGC, which the page had denied.
