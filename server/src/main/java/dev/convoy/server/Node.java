@@ -215,6 +215,7 @@ public final class Node implements Closeable {
                 config.nodeName(), config.zone(), transport, metadata, shards, budgets, executors));
     admin.attachSearchContexts(search::getPinnedHistoryStarts);
     search.getMetrics().registerCounters(monitor::addCounter);
+    monitor.addGauge("convoy.read.shed.ratio", search::getShedRatio);
     search.registerRoutes(router);
     search.registerDeleteByQuery(router, writes.getForwarder());
 

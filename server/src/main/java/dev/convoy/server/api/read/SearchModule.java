@@ -17,6 +17,7 @@ import dev.convoy.server.read.coordinator.RemoteReader;
 import dev.convoy.server.read.coordinator.SearchPlanner;
 import dev.convoy.server.read.coordinator.SearchService;
 import dev.convoy.server.read.coordinator.ShardSetCodec;
+import dev.convoy.server.read.coordinator.ShedRatios;
 import dev.convoy.server.read.local.CopyAdmission;
 import dev.convoy.server.read.local.GetRead;
 import dev.convoy.server.read.local.LocalReader;
@@ -78,6 +79,7 @@ public final class SearchModule implements Closeable {
             new CopyAdmission(nodeName),
             executor.getMetrics());
     var planner = new SearchPlanner(changes, executor.getMetrics());
+    var shedRatios = new ShedRatios(nodeName, executor::getShedRatio, System::nanoTime);
     var remoteReader =
         new RemoteReader(
             transport,
@@ -85,10 +87,11 @@ public final class SearchModule implements Closeable {
             executor,
             new RemoteCancellation(transport, executor),
             new ReadProgress(transport),
-            new ShardSetCodec(uuid -> planner.findShardList(metadata.getState(), uuid)));
+            new ShardSetCodec(uuid -> planner.findShardList(metadata.getState(), uuid)),
+            shedRatios);
     var dispatcher =
         new ReadDispatcher(
-            new CopySelector(nodeName, zone, executor::isBacklogged),
+            new CopySelector(nodeName, zone, executor::isBacklogged, shedRatios),
             localReader,
             remoteReader,
             executor);
@@ -112,6 +115,11 @@ public final class SearchModule implements Closeable {
 
   public ReadMetrics getMetrics() {
     return executor.getMetrics();
+  }
+
+  /** Returns the fraction of this node's reads that it asks to be sent to other copies. */
+  public double getShedRatio() {
+    return executor.getShedRatio();
   }
 
   /** Adds every endpoint that only reads. */

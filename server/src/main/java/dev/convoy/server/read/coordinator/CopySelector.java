@@ -28,7 +28,10 @@ import java.util.function.Predicate;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the copy that a shard is read from: responsive first, then nearest. Thread-safe. */
+/**
+ * Chooses the copy that a shard is read from: responsive first, then one that does not shed the
+ * read, then nearest. Thread-safe.
+ */
 public final class CopySelector {
   private static final int OTHER_NODE_PENALTY = 1;
 
@@ -36,10 +39,11 @@ public final class CopySelector {
   private static final int FAILOVER_TO_REPLICA_PENALTY = 1;
 
   private static final int OTHER_ZONE_PENALTY = 2;
-  private static final int LEARNER_PENALTY = 4;
-  private static final int OVERDUE_PENALTY = 8;
-  private static final int UNAVAILABLE_PENALTY = 16;
-  private static final int NOT_ALIVE_PENALTY = 32;
+  private static final int SHEDDING_PENALTY = 4;
+  private static final int LEARNER_PENALTY = 8;
+  private static final int OVERDUE_PENALTY = 16;
+  private static final int UNAVAILABLE_PENALTY = 32;
+  private static final int NOT_ALIVE_PENALTY = 64;
   private static final Duration UNAVAILABLE_DURATION = Duration.ofSeconds(5);
 
   final RetryBudget retryBudget = new RetryBudget();
@@ -49,6 +53,8 @@ public final class CopySelector {
 
   /** Whether reads wait for this node's search threads. */
   private final BooleanSupplier isBacklogged;
+
+  private final ShedRatios shedRatios;
 
   /** By node, the unanswered requests that are older than their hedging delay. */
   private final Map<String, Integer> overdueCounts = new ConcurrentHashMap<>();
@@ -69,7 +75,9 @@ public final class CopySelector {
 
   private record Candidate(long rank, String node, BitSet positions) {}
 
-  public CopySelector(String nodeName, String zone, BooleanSupplier isBacklogged) {
+  public CopySelector(
+      String nodeName, String zone, BooleanSupplier isBacklogged, ShedRatios shedRatios) {
+    this.shedRatios = shedRatios;
     this.isBacklogged = isBacklogged;
     this.nodeName = nodeName;
     this.zone = zone;
@@ -177,6 +185,11 @@ public final class CopySelector {
     return node.equals(nodeName) ? isBacklogged.getAsBoolean() : overdueCounts.containsKey(node);
   }
 
+  /** Returns whether {@code node} would rather leave the read to a less loaded copy. */
+  boolean isShedding(String node, Preference preference) {
+    return preference.isDefault() && shedRatios.shedsRead(node, preference.seed());
+  }
+
   /** Avoids {@code node} until {@code request} completes. */
   void recordOverdueRequest(String node, CompletableFuture<?> request) {
     overdueCounts.merge(node, 1, Integer::sum);
@@ -223,7 +236,8 @@ public final class CopySelector {
   /** The lowest rank is the best. */
   private long rankNode(NodeInfo node, Preference preference) {
     int penalty = node.getAlive() ? 0 : NOT_ALIVE_PENALTY;
-    penalty += isOverdue(node.getName()) ? OVERDUE_PENALTY : 0;
+    penalty += overdueCounts.containsKey(node.getName()) ? OVERDUE_PENALTY : 0;
+    penalty += isShedding(node.getName(), preference) ? SHEDDING_PENALTY : 0;
     if (preference.prefersNearby()) {
       penalty += node.getZone().equals(zone) ? 0 : OTHER_ZONE_PENALTY;
       penalty += node.getName().equals(nodeName) ? 0 : OTHER_NODE_PENALTY;

@@ -69,7 +69,7 @@ public record ReadDispatcher(
             && attempt.triedNodes.isEmpty()
             && self != null
             && self.getAlive()
-            && !selector.isOverdue(localNode);
+            && !selector.isShedding(localNode, attempt.preference);
     List<ShardTarget> targets = new ArrayList<>(request.targets());
     if (attempt.preference.nodeFilter() == null) {
       request.sets().forEach(set -> targets.addAll(set.listTargets()));

@@ -30,8 +30,10 @@ import java.util.function.Supplier;
 
 /**
  * Both ends of a read on another node. A request is: version, read id, the read, timeout, targets,
- * requirements, whether it may be declined, and sets. A response is a {@link ReadOutcome}, or empty
- * if the node needs the shards of the sets, or {@link #REFUSAL}.
+ * requirements, whether it may be declined, and sets. A response is empty if the node needs the
+ * shards of the sets. Otherwise it has a byte of {@link ShedRatios}, from {@link
+ * #POSITIONS_VERSION} on, and a {@link ReadOutcome}. An overloaded node omits the outcome, because
+ * an error would cost both nodes a stack trace.
  */
 public record RemoteReader(
     Transport transport,
@@ -39,7 +41,8 @@ public record RemoteReader(
     ReadExecutor executor,
     RemoteCancellation cancellation,
     ReadProgress progress,
-    ShardSetCodec setCodec) {
+    ShardSetCodec setCodec,
+    ShedRatios shedRatios) {
   private static final int VERSION = 2;
 
   /** Adds the read id and the sets. */
@@ -47,9 +50,6 @@ public record RemoteReader(
 
   /** A set is some positions of a list, and can fail as a whole. */
   private static final int POSITIONS_VERSION = 4;
-
-  /** The response of an overloaded node. An error would cost both nodes a stack trace. */
-  private static final byte[] REFUSAL = {0};
 
   private static final int INITIAL_BUFFER_BYTES = 1_024;
   private static final int MAX_INLINE_RESPONSE_BYTES = 64 << 10;
@@ -61,7 +61,7 @@ public record RemoteReader(
         (peer, payload) -> {
           ByteReader input = openRequest(action, payload);
           if (payload[0] == POSITIONS_VERSION && executor.isOverloaded()) {
-            return CompletableFuture.completedFuture(REFUSAL);
+            return CompletableFuture.completedFuture(new byte[] {shedRatios.encodeLocalRatio()});
           }
           long receivedNanos = System.nanoTime();
           long readId = payload[0] == VERSION ? RemoteCancellation.NO_ID : input.readVarLong();
@@ -104,27 +104,38 @@ public record RemoteReader(
   <R> CompletableFuture<ReadOutcome<R>> read(
       NodeInfo node, NodeRequest<R> request, SearchBudget budget, ReadProgress.Tracker tracker) {
     boolean isInline = request.read().isShort() && !executor.isSearchThread();
-    return sendRead(node, request, budget, tracker, false)
+    ClusterInfo cluster = localReader.metadata().getState().cluster();
+    int version =
+        Capability.SHARD_POSITIONS.isActive(cluster) ? POSITIONS_VERSION : CANCELLABLE_VERSION;
+    int headerLength = version == POSITIONS_VERSION ? 1 : 0;
+    return sendRead(node, version, request, budget, tracker, false)
         .thenCompose(
             payload ->
                 payload.length > 0
                     ? CompletableFuture.completedFuture(payload)
                     : CompletableFuture.completedFuture(payload)
                         .thenComposeAsync(
-                            _ -> sendRead(node, request, budget, tracker, true), executor))
+                            _ -> sendRead(node, version, request, budget, tracker, true), executor))
         .thenApply(
             payload -> {
+              if (headerLength > 0 && payload.length > 0) {
+                shedRatios.recordRatio(node.getName(), payload[0]);
+              }
               // The decoded result and the rendered response take as much again.
               budget.reserveBytes(2L * payload.length);
               return payload;
             })
         .thenCompose(
             payload ->
-                payload.length == REFUSAL.length
+                payload.length == 1
                     ? CompletableFuture.completedFuture(
                         request.failAllShards(ReadExecutor.createOverloadError(), _ -> false))
                     : CompletableFuture.supplyAsync(
-                        () -> ReadOutcome.readFrom(new ByteReader(payload), request),
+                        () ->
+                            ReadOutcome.readFrom(
+                                new ByteReader(
+                                    payload, headerLength, payload.length - headerLength),
+                                request),
                         isInline && payload.length <= MAX_INLINE_RESPONSE_BYTES
                             ? Runnable::run
                             : executor));
@@ -132,23 +143,22 @@ public record RemoteReader(
 
   private CompletableFuture<byte[]> sendRead(
       NodeInfo node,
+      int version,
       NodeRequest<?> request,
       SearchBudget budget,
       ReadProgress.Tracker tracker,
       boolean includesShards) {
     long timeoutNanos = Math.max(1, budget.getRemainingNanos());
     var output = new ByteWriter(INITIAL_BUFFER_BYTES);
-    ClusterInfo cluster = localReader.metadata().getState().cluster();
-    boolean usesPositions = Capability.SHARD_POSITIONS.isActive(cluster);
     long readId = cancellation.allocateReadId();
-    output.writeByte(usesPositions ? POSITIONS_VERSION : CANCELLABLE_VERSION);
+    output.writeByte(version);
     output.writeVarLong(readId);
     request.read().writeTo(output);
     output.writeVarLong(timeoutNanos);
     WireLists.writeList(output, request.targets(), ShardTarget::writeTo);
     request.requirements().writeTo(output);
     output.writeBoolean(request.mayBeDeclined());
-    ShardSetCodec.writeSets(output, request.sets(), includesShards, usesPositions);
+    ShardSetCodec.writeSets(output, request.sets(), includesShards, version == POSITIONS_VERSION);
     CompletableFuture<byte[]> response =
         transport.request(
             node.getTransportAddress(),
@@ -206,6 +216,9 @@ public record RemoteReader(
         .thenApply(
             outcome -> {
               var output = new ByteWriter(INITIAL_BUFFER_BYTES);
+              if (version == POSITIONS_VERSION) {
+                output.writeByte(shedRatios.encodeLocalRatio());
+              }
               (version == POSITIONS_VERSION ? outcome : outcome.expandSets()).writeTo(output, read);
               budget.reserveBytes(output.array().length);
               return output.toByteArray();

@@ -27,20 +27,9 @@ public final class ReadExecutor implements Executor, AutoCloseable {
   /** A read that takes longer on an I/O thread starts over on a search thread. */
   private static final long MAX_INLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  // With this backlog, other copies are preferred to this node's.
+  // With this backlog, this node takes no hedge of its own reads.
   private static final int MIN_BACKLOG_TASKS = 8;
   private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  // With this one, new reads are refused.
-  private static final int MIN_REFUSAL_TASKS = 256;
-  private static final long REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  // A queue that has not emptied for this long is no burst. It then adds delay and no throughput,
-  // so
-  // a much shorter one refuses reads.
-  private static final long SUSTAINED_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MIN_SUSTAINED_REFUSAL_TASKS = 64;
-  private static final long SUSTAINED_REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int MAX_INLINE_REQUEST_BYTES = 2_048;
   private static final long MAX_BUSY_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -146,7 +135,12 @@ public final class ReadExecutor implements Executor, AutoCloseable {
 
   /** Returns whether new reads are refused because too many wait for a thread. */
   public boolean isOverloaded() {
-    return isOverloaded(scheduler);
+    return scheduler.isOverloaded();
+  }
+
+  /** Returns the fraction of this node's reads that should go to less loaded copies. */
+  public double getShedRatio() {
+    return scheduler.getShedRatio();
   }
 
   public static ConvoyException createOverloadError() {
@@ -219,12 +213,6 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     return CompletableFuture.completedFuture(read)
         .thenComposeAsync(Supplier::get, executor)
         .whenComplete((_, _) -> permits.release());
-  }
-
-  static boolean isOverloaded(SearchScheduler scheduler) {
-    return scheduler.getBacklogNanos() > SUSTAINED_BACKLOG_NANOS
-        ? scheduler.hasBacklog(MIN_SUSTAINED_REFUSAL_TASKS, SUSTAINED_REFUSAL_DELAY_NANOS)
-        : scheduler.hasBacklog(MIN_REFUSAL_TASKS, REFUSAL_DELAY_NANOS);
   }
 
   private void startThread(Runnable task) {

@@ -39,11 +39,23 @@ final class SearchScheduler implements Executor {
    */
   private static final int MAX_OVERFULL_CHECKS = 32;
 
-  // Overload stretches cheap searches beyond the first quantum, and they would wait in the second
-  // level
-  // for seconds. With this backlog there, a preempted search is refused.
-  static final int MAX_SECOND_LEVEL_TASKS = 64;
-  static final long MAX_SECOND_LEVEL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** A shorter queue was delayed by a pause, and refuses nothing. */
+  static final int MIN_REFUSAL_TASKS = 64;
+
+  /**
+   * A queue may delay its tasks by this much until it has not emptied for {@link #MAX_BURST_NANOS},
+   * which is about the time that a loaded JVM needs to compile the read path.
+   */
+  static final long MAX_BURST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  static final long MAX_BURST_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** After a burst a queue adds delay and no throughput, so its limit halves at this interval. */
+  private static final double DELAY_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  // The limits of the first two levels under a lasting overload.
+  private static final long FIRST_LEVEL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SECOND_LEVEL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SearchScheduler.class);
 
@@ -63,11 +75,13 @@ final class SearchScheduler implements Executor {
   private final AtomicInteger runningCount = new AtomicInteger();
   private long finishedTaskNanos;
   private boolean isTimerSet;
+  private long secondLevelSinceNanos;
 
   // The first level's queue, for threads that do not take the lock.
   private volatile int newTaskCount;
   private volatile long oldestNewTaskNanos;
   private volatile long newTasksSinceNanos;
+  private volatile ShedRatio shedRatio;
 
   /**
    * {@code running} is in order of arrival in the level, except that {@link Task#hasPassedQueue}
@@ -118,6 +132,7 @@ final class SearchScheduler implements Executor {
     this.threads = threads;
     this.timer = timer;
     this.clock = clock;
+    shedRatio = ShedRatio.createIdle(clock.getAsLong());
   }
 
   @Override
@@ -180,9 +195,15 @@ final class SearchScheduler implements Executor {
     return newTaskCount > 0;
   }
 
-  /** Returns for how long some task has been waiting to start, without an interruption. */
-  long getBacklogNanos() {
-    return newTaskCount == 0 ? 0 : clock.getAsLong() - newTasksSinceNanos;
+  /** Returns whether new reads must be refused because too many wait for a thread. */
+  boolean isOverloaded() {
+    return newTaskCount >= MIN_REFUSAL_TASKS
+        && exceedsDelayLimit(oldestNewTaskNanos, newTasksSinceNanos, FIRST_LEVEL_DELAY_NANOS);
+  }
+
+  /** See {@link ShedRatio}. */
+  double getShedRatio() {
+    return shedRatio.getRatio(clock.getAsLong());
   }
 
   synchronized int countWaitingTasks() {
@@ -215,8 +236,19 @@ final class SearchScheduler implements Executor {
 
   private synchronized boolean isSecondLevelFull() {
     Queue<Task> waiting = levels.get(1).waiting;
-    return waiting.size() >= MAX_SECOND_LEVEL_TASKS
-        && clock.getAsLong() - waiting.element().queuedNanos > MAX_SECOND_LEVEL_DELAY_NANOS;
+    return waiting.size() >= MIN_REFUSAL_TASKS
+        && exceedsDelayLimit(
+            waiting.element().queuedNanos, secondLevelSinceNanos, SECOND_LEVEL_DELAY_NANOS);
+  }
+
+  /** The oldest task of a queue arrived at {@code oldestNanos}, and it was last empty earlier. */
+  private boolean exceedsDelayLimit(long oldestNanos, long emptyNanos, long minLimitNanos) {
+    long nowNanos = clock.getAsLong();
+    long overloadNanos = Math.max(0, nowNanos - emptyNanos - MAX_BURST_NANOS);
+    double limitNanos =
+        (double) MAX_BURST_DELAY_NANOS
+            * Math.pow(0.5, (double) overloadNanos / DELAY_HALF_LIFE_NANOS);
+    return nowNanos - oldestNanos > Math.max(minLimitNanos, (long) limitNanos);
   }
 
   private static <T> T callPreemptibly(Task task, Supplier<T> work) {
@@ -232,7 +264,11 @@ final class SearchScheduler implements Executor {
     List<Task> started;
     synchronized (this) {
       task.queuedNanos = clock.getAsLong();
-      levels.get(task.level).waiting.add(task);
+      Queue<Task> waiting = levels.get(task.level).waiting;
+      if (task.level == 1 && waiting.isEmpty()) {
+        secondLevelSinceNanos = task.queuedNanos;
+      }
+      waiting.add(task);
       started = rebalanceLevels();
     }
     started.forEach(this::startThread);
@@ -314,6 +350,7 @@ final class SearchScheduler implements Executor {
       }
     }
     newTaskCount = newTasks.size();
+    shedRatio = shedRatio.update(nowNanos, !newTasks.isEmpty());
     return started;
   }
 

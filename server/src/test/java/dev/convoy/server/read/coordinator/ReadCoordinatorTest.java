@@ -50,6 +50,11 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   private static final long HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final String STALE_ERROR = "503 stale_follower_exception";
 
+  private static CopySelector createSelector(String node, String zone, double shedRatio) {
+    return new CopySelector(
+        node, zone, () -> false, new ShedRatios(node, () -> shedRatio, System::nanoTime));
+  }
+
   @Test
   void prefersLocalCopyThenOwnZoneThenResponsiveNode() {
     var target = new ShardTarget(new ShardId(1, 0), 0, HighWaterMarks.EMPTY, false);
@@ -57,9 +62,9 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
         selector ->
             selector.selectNode(
                 cluster.metadata.getState(), target, Preference.parse(""), Set.of());
-    var selector = new CopySelector(ReadCluster.COORDINATOR, "b", () -> false);
-    assertThat(select.apply(new CopySelector("c", "c", () -> false))).isEqualTo("c");
-    var backlogged = new CopySelector("c", "c", () -> true);
+    var selector = createSelector(ReadCluster.COORDINATOR, "b", 0);
+    assertThat(select.apply(createSelector("c", "c", 0))).isEqualTo("c");
+    var backlogged = createSelector("c", "c", 1);
     assertThat(select.apply(backlogged)).isIn("a", "b");
     List.of("a", "b")
         .forEach(node -> backlogged.recordOverdueRequest(node, new CompletableFuture<>()));

@@ -288,9 +288,9 @@ class LookupCostTest {
         .isLessThanOrEqualTo((1 + individualCount) * dispatchCount);
     // A hedged read of the previous search may still run after the reset.
     long readCount = dispatchCount + countSinceReset(Counter.RESTARTS) + 1;
-    assertThat(countSinceReset(Counter.CHECKED_SHARDS))
-        .isBetween(2L, (2 + individualCount) * readCount)
-        .isGreaterThanOrEqualTo(countSinceReset(Counter.OPENED_SHARDS));
+    long maxShardCount = (2 + individualCount) * readCount;
+    assertThat(countSinceReset(Counter.CHECKED_SHARDS)).isBetween(2L, maxShardCount);
+    assertThat(countSinceReset(Counter.OPENED_SHARDS)).isBetween(2L, maxShardCount);
   }
 
   private void freezeGeneration(long uuid, long timestampMillis) {

@@ -2,6 +2,7 @@ package dev.convoy.server.read.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,28 +90,56 @@ class SearchSchedulerTest {
 
   @Test
   void queueThatNeverEmptiesRefusesReadsSoonerThanABurst() {
+    // 100 tasks of 2 ms wait for 200 ms. The limit falls below that between 13 and 14 s.
+    List<Boolean> refusals = runConstantQueue(100, 2, 10_000, SearchScheduler::isOverloaded);
+
+    assertThat(refusals.subList(0, 6_500)).containsOnly(false);
+    assertThat(refusals.subList(7_000, 10_000)).containsOnly(true);
+    assertThat(refusals.getLast()).isFalse();
+  }
+
+  @Test
+  void burstRefusesReadsOnlyBeyondItsDelayLimit() {
+    assertThat(runConstantQueue(100, 28, 300, SearchScheduler::isOverloaded).subList(0, 300))
+        .containsOnly(false);
+    assertThat(runConstantQueue(100, 33, 300, SearchScheduler::isOverloaded).subList(100, 300))
+        .containsOnly(true);
+  }
+
+  @Test
+  void shedRatioRisesWhileTasksWaitAndIsBounded() {
+    List<Double> ratios = runConstantQueue(10, 10, 1_000, SearchScheduler::getShedRatio);
+
+    assertThat(ratios.subList(0, 19)).containsOnly(0.0);
+    assertThat(ratios.get(119)).isCloseTo(0.5, within(0.01));
+    assertThat(ratios.subList(201, 1_000)).containsOnly(ShedRatio.MAX_VALUE);
+  }
+
+  /**
+   * Keeps {@code waitingCount} tasks waiting until {@code taskCount} have run for {@code
+   * taskMillis} each, and returns what {@code probe} returned after each task.
+   */
+  private <T> List<T> runConstantQueue(
+      int waitingCount, long taskMillis, int taskCount, Function<SearchScheduler, T> probe) {
     Queue<Runnable> threads = new ArrayDeque<>();
     var stalled = new SearchScheduler(1, threads::add, _ -> {}, nowNanos::get);
-    List<Boolean> refusals = new ArrayList<>();
-    // Each task takes 2 ms and adds another, so 100 tasks always wait, for 200 ms.
+    List<T> results = new ArrayList<>();
     var task =
         new Runnable() {
           @Override
           public void run() {
-            nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(2));
-            refusals.add(ReadExecutor.isOverloaded(stalled));
-            if (refusals.size() < 600) {
+            nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(taskMillis));
+            results.add(probe.apply(stalled));
+            if (results.size() < taskCount) {
               stalled.execute(this);
             }
           }
         };
-    IntStream.rangeClosed(0, 100).forEach(_ -> stalled.execute(task));
-
-    threads.remove().run();
-
-    assertThat(refusals.subList(0, 500)).containsOnly(false);
-    assertThat(refusals.subList(500, 600)).containsOnly(true);
-    assertThat(refusals.getLast()).isFalse();
+    IntStream.rangeClosed(0, waitingCount).forEach(_ -> stalled.execute(task));
+    while (!threads.isEmpty()) {
+      threads.remove().run();
+    }
+    return results;
   }
 
   @Test
@@ -141,11 +171,11 @@ class SearchSchedulerTest {
   @Test
   void preemptedSearchIsRefusedWhileTheSecondLevelHasALongBacklog() {
     // This search holds the second level, because it started at the end of the test's clock.
-    long delayNanos = SearchScheduler.MAX_SECOND_LEVEL_DELAY_NANOS;
+    long delayNanos = SearchScheduler.MAX_BURST_DELAY_NANOS;
     nowNanos.set(10 * delayNanos);
     var _ = startDemotedSearch();
     nowNanos.set(0);
-    for (int count = 1; count <= SearchScheduler.MAX_SECOND_LEVEL_TASKS + 1; count++) {
+    for (int count = 1; count <= SearchScheduler.MIN_REFUSAL_TASKS + 1; count++) {
       int expectedCount = count;
       var _ = startDemotedSearch();
       waitUntil(() -> scheduler.countWaitingTasks() == expectedCount);
