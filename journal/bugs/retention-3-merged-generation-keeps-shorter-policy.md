@@ -1,9 +1,24 @@
-# retention-3: a generation from a concurrent leader may keep a shorter policy than the merged template gives
+# retention-3: the retention checker takes a merge's override for the template that replaced another
 
-Status: suspected
+Status: dismissed
 
-- **Found by** `bin/simulate --seed 158300655` on 8cfc7491. Kind: early deletion, if the checker is right. No document had been deleted when it failed.
-- **Trace.** East and home led side by side. At 24.7 s east replaced the template `policy-stream-0`. At 46.8 s home, which still had the earlier version, created a generation. Home was later restored and then rebuilt.
-  At 122.9 s east adopted that generation from west. The checker found that its policy was shorter than the one that a rollover would give. In the same merge, `RetentionGuard` stored east's templates under local names.
-- **Not traced:** whether the adoption must hold that generation, or the checker wrongly counts a template that the guard has just stored as a replacement.
-- **Test.** None.
+The simulator reported `NO_EARLY_DELETION` for seed 158300655 at 8cfc7491, and again at 10fdf433. A model fixer traced it at the latter, and found no fault of the product.
+
+| Time | Cluster | Step |
+|---|---|---|
+| 24.7 s | east | Replaces the template `policy-stream-0`. Both versions name the policy `policy-stream-1` |
+| 46.8 s | home | Still leads, and creates the generation from the earlier version |
+| 48.2 s | home | A user takes the stream out of that template's pattern. A template without a policy now applies, so later generations never expire |
+| 122.9 s | east | Adopts the generation, which then has 52,618 ms instead of home's 28,553 ms. East's templates win, and an override keeps the stream's later generations without a policy |
+
+**The promise.** docs/lifecycle.md holds an index that "was created from a template while the other cluster had one that names another policy". East's named the same one.
+Home's own change came after the generation, and "applies from the next rollover". Neither cluster would have kept the generation longer.
+
+**Cause.** The override copies the body of east's template, with its serial, but has the policy of home's. `RetentionChecker.checkGenerations` concluded from the serial that the generation
+had missed this template, and demanded the override's unlimited retention.
+
+**Fix.** If a user who had the generation chose the override's policy for its successors, the checker compares with the retention that the templates give without overrides. Every other case is checked as before.
+The seed passes at 10fdf433 with only this correction.
+
+**Test.** `RetentionCheckerTest` fails without the correction. `RetentionMutationTest` has the mutants that the rule must still detect.
+A second model, which did not write the correction, read it against docs/lifecycle.md and confirmed it.

@@ -33,15 +33,16 @@ public final class CatalogSimulation {
   private static final int STEP_COUNT = 150;
   private static final long NOW_MILLIS = 1_800_000_000_000L;
 
+  final List<Controller> clusters;
+
   private final SplittableRandom random;
   private final @Nullable PrintStream traceOutput;
   private final PolicyCommands commands;
   private final RetentionChecker checker = new RetentionChecker();
-  private final List<Controller> clusters;
   private final boolean unfollows;
   private long epoch = 1;
 
-  private CatalogSimulation(long seed, boolean unfollows, @Nullable PrintStream traceOutput) {
+  CatalogSimulation(long seed, boolean unfollows, @Nullable PrintStream traceOutput) {
     this.unfollows = unfollows;
     random = new SplittableRandom(seed);
     this.traceOutput = traceOutput;
@@ -114,18 +115,11 @@ public final class CatalogSimulation {
           choice < 12
               ? commands.sampleCommand(cluster.getState())
               : commands.sampleFollowerCommand(cluster.getState());
-      if (command != null && checker.tryCommand(cluster, command, NOW_MILLIS)) {
+      if (command != null && tryCommand(cluster, command)) {
         trace(cluster, "runs " + PolicyCommands.format(command));
       }
     } else if (choice == 12 && !Leadership.isJoining(info)) {
-      epoch++;
-      runStep(
-          cluster,
-          "is promoted",
-          transaction -> {
-            Leadership.promote(transaction, epoch, Leadership.Handover.NONE);
-            CatalogChanges.recordExistingResources(transaction);
-          });
+      promoteCluster(cluster);
     } else if (Leadership.isLeader(info)
         && !other.equals(cluster)
         && other.getState().cluster().getEpoch() <= info.getEpoch()) {
@@ -133,8 +127,23 @@ public final class CatalogSimulation {
     }
   }
 
+  boolean tryCommand(Controller cluster, Command command) {
+    return checker.tryCommand(cluster, command, NOW_MILLIS);
+  }
+
+  void promoteCluster(Controller cluster) {
+    epoch++;
+    runStep(
+        cluster,
+        "is promoted",
+        transaction -> {
+          Leadership.promote(transaction, epoch, Leadership.Handover.NONE);
+          CatalogChanges.recordExistingResources(transaction);
+        });
+  }
+
   /** Runs the steps of {@code CatalogPoller}, until a partition ends them at a random point. */
-  private void exchangeCatalogs(Controller leader, Controller member) {
+  void exchangeCatalogs(Controller leader, Controller member) {
     ClusterInfo info = leader.getState().cluster();
     String name = member.getState().cluster().getName();
     boolean wasLeader = Leadership.isLeader(member.getState().cluster());

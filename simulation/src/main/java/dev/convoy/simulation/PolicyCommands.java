@@ -146,7 +146,7 @@ final class PolicyCommands {
         : Command.newBuilder().setAutoCreate(name);
   }
 
-  private static Command.Builder putResource(Resource.Kind kind, String name, ObjectNode body) {
+  static Command.Builder putResource(Resource.Kind kind, String name, ObjectNode body) {
     return Command.newBuilder()
         .setPutResource(Resource.newBuilder().setKind(kind).setName(name).setJson(body.toString()));
   }

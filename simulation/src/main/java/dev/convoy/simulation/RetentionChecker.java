@@ -7,10 +7,13 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.controller.catalog.IndexTemplate;
+import dev.convoy.protocol.controller.catalog.Resources;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.lifecycle.LifecyclePolicies;
 import java.util.ArrayList;
@@ -103,6 +106,9 @@ final class RetentionChecker {
     /** The newest template that a cluster with this index has had for its stream. */
     int newestSerial;
 
+    /** The policies that users who had this index have chosen for its successors. */
+    final Set<String> successorPolicyNames = new HashSet<>();
+
     IndexRecord(Target target, int serialAtCreation) {
       this.target = target;
       hasSharedPolicy = !target.wasLocal;
@@ -187,9 +193,13 @@ final class RetentionChecker {
       for (StreamInfo stream : after.streams().values()) {
         ClusterState next = tryRollOver(after, stream.getName());
         int serial = next == null ? 0 : getTemplateSerial(next, stream.getName());
-        stream.getIndexUuidsList().stream()
-            .map(uuid -> requireNonNull(recordsByUuid.get(uuid)))
-            .forEach(record -> record.newestSerial = Math.max(record.newestSerial, serial));
+        for (long uuid : stream.getIndexUuidsList()) {
+          IndexRecord record = requireNonNull(recordsByUuid.get(uuid));
+          record.newestSerial = Math.max(record.newestSerial, serial);
+          if (next != null) {
+            record.successorPolicyNames.add(getWritePolicyName(next, stream.getName()));
+          }
+        }
       }
     }
     if (command.hasCreateStream()) {
@@ -543,10 +553,8 @@ final class RetentionChecker {
     if (next == null) {
       return;
     }
-    IndexInfo successor = getWriteIndex(next, stream.getName());
-    // Without a template, the successor inherits a hold, which no template has asked for.
-    long nextMillis =
-        getRetentionMillis(next, getPolicyName(next, successor).replace(HOLD_PREFIX, ""));
+    String nextPolicyName = getWritePolicyName(next, stream.getName());
+    long nextMillis = getRetentionMillis(next, nextPolicyName);
     IndexInfo writeIndex = getWriteIndex(after, stream.getName());
     int serial = getTemplateSerial(next, stream.getName());
     for (long uuid : stream.getIndexUuidsList()) {
@@ -567,6 +575,8 @@ final class RetentionChecker {
         check(
             millis >= nextMillis
                 || record.hasOwnPolicy
+                || (record.successorPolicyNames.contains(nextPolicyName)
+                    && millis >= computeMillisWithoutOverrides(after, stream.getName()))
                 || awaitsNewerTemplate(after, serial, record.serialAtCreation)
                 || (change != null && change.knownUuids.contains(uuid)),
             after,
@@ -574,6 +584,26 @@ final class RetentionChecker {
             "leaves it the shorter policy of a replaced template");
       }
     }
+  }
+
+  /**
+   * Returns the retention of the next generation of {@code stream} by the users' templates alone. A
+   * merge's override has the serial of the winning template, but the policy of the losing one.
+   */
+  private static long computeMillisWithoutOverrides(ClusterState state, String stream) {
+    MetadataDelta.Builder removal = MetadataDelta.newBuilder().setVersion(state.version());
+    state.listResources(Resource.Kind.INDEX_TEMPLATE).stream()
+        .filter(template -> IndexTemplate.parse(template).priority() == Long.MAX_VALUE)
+        .forEach(template -> removal.addRemovedResources(Resources.toKey(template)));
+    ClusterState next = tryRollOver(state.apply(removal.build()), stream);
+    return next == null
+        ? Long.MAX_VALUE
+        : getRetentionMillis(next, getWritePolicyName(next, stream));
+  }
+
+  /** Without a template, a write index inherits a hold, which no template has asked for. */
+  private static String getWritePolicyName(ClusterState state, String stream) {
+    return getPolicyName(state, getWriteIndex(state, stream)).replace(HOLD_PREFIX, "");
   }
 
   /**
