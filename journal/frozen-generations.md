@@ -62,6 +62,20 @@ The merge still sees the member's whole catalog, whose omitted entries it shares
 - A rebuilt copy was cleared of `stale` by its next subscription, which a frozen copy never makes.
 - A follower with a narrowed certificate gets no entry of an index outside its scope, and would have called its copy fresh forever. Updates therefore list the UUIDs that were unfrozen.
 
+## Unfreezes during a follower's rebuild
+
+A follower started a term whenever its leader withdrew a record, also for a shard that it had not confirmed. A new term cancels a primary's rebuild, and a rollback starts from the beginning.
+A former leader whose rollback outlasted the time between two unfreezes therefore stayed stale. In `ScriptedFreezeTest`, transfers take 10 s and an unfreeze comes every 2 s: no rebuild ended in 40 unfreezes.
+
+| Option | Verdict |
+|---|---|
+| Let the rebuild continue in the next term | The term fences the commit that it records, so every step would have to adopt the new one. Not built |
+| The leader does not freeze while a follower lags | One dark follower would keep every generation unfrozen. Not built |
+| The confirmation names the record's id | A restored leader can bring an id back, after the follower's log has moved on. Not built |
+| Only a confirmed shard gets a new term | Chosen. The controller cannot see a confirmation in flight, but its sender can: a primary that has sent one resigns when the record goes, and sends none while it has a subscription |
+
+The backups of a shard whose primary does confirm still lose a diverged rebuild at each unfreeze, as an upload does. Both resume at their last chunk, so they make progress.
+
 ## Results
 
 `benchmarks/faults/measure_faults.py --nodes 1 --streams 400 --generations 168 --rate 10`. The three regions shared four cores of a machine with a load average of 100 to 200,

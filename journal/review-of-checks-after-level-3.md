@@ -40,4 +40,4 @@ A model tester that wrote none of these changes read every modified or deleted t
 This costs time, and no answer was wrong. `check_linearizability.py --regions 3 --nodes 1 --freeze --compaction --processes 2 --seed 157005` once did not converge within 120 s of a failover.
 Two repetitions took 70 s and 13 s, and one without `--freeze` under 20 s, on 4 cores of a machine with a load of 200. The former leader's copy of one generation reported that it was stale.
 In the log of the 70 s run, each unfreeze on the leader, every 2 to 13 s, starts a term on the follower, and the rebuild of the diverged copy starts again, ten times in all.
-`onRoleAssigned` cancels a primary's rebuild in each term. A rebuild that takes longer than the time between two unfreezes may therefore never end. No script shows it yet.
+`onRoleAssigned` cancels a primary's rebuild in each term. A rebuild that takes longer than the time between two unfreezes may therefore never end. It has since been [reproduced and fixed](frozen-generations.md#unfreezes-during-a-followers-rebuild).

@@ -21,6 +21,9 @@ final class ObjectStore {
   private final Set<ObjectKey> collectedKeys = new HashSet<>();
   boolean available = true;
 
+  /** Added to the duration of each transfer by a node of this region. */
+  long transferDelayNanos;
+
   void putChunk(ObjectKey key) {
     getDirectory(key.directory()).add(key);
     corruptKeys.remove(key);

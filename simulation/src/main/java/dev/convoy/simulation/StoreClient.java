@@ -144,7 +144,7 @@ final class StoreClient {
   }
 
   long sampleTransferNanos() {
-    return world.scheduler.sampleNanos(5 * MILLISECOND, SECOND / 2);
+    return world.scheduler.sampleNanos(5 * MILLISECOND, SECOND / 2) + store.transferDelayNanos;
   }
 
   private StoredCommit putObjects(UploadPlan plan, CopyContents contents) {

@@ -64,6 +64,16 @@ final class CopyFreeze {
     return !hasFinalLog() || node.damagedShards.findLostLog(copy.shardId) != null;
   }
 
+  /**
+   * Returns whether a follower's primary has confirmed a record in this term that no longer holds.
+   * It must not pull in this term, because the report may still arrive.
+   */
+  boolean hasObsoleteConfirmation() {
+    return reportedTerm == copy.getPlacement().getTerm()
+        && copy.getIndex().hasFollow()
+        && !(FrozenLogs.isFinal(copy.getIndex()) && matchesRecord());
+  }
+
   void onNewTerm() {
     isWriterRequested = false;
     hasWonWithOtherLog = false;
@@ -102,6 +112,7 @@ final class CopyFreeze {
     return copy.findActivePrimary() != null
         && copy.log.getCommittedEnd() == copy.log.getEnd()
         && !isDamaged()
+        && copy.intake.findSubscription() == null
         && (!copy.getIndex().hasFollow() || (hasFinalLog() && copy.getPlacement().hasUpstream()));
   }
 

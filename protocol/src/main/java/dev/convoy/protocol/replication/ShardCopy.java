@@ -220,6 +220,8 @@ final class ShardCopy {
       // The import may still record a stored commit. A new term fences that report.
       intake.cancelRebuild();
       resign("the upstream changed during a rebuild", null);
+    } else if (isElected() && freeze.hasObsoleteConfirmation()) {
+      resign("the index was unfrozen during its confirmation", null);
     }
     reconcileRole();
   }

@@ -8,6 +8,7 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
@@ -61,6 +62,21 @@ class CopyReplacementTest {
             event ->
                 event.type() == ReplicationEvent.Type.ELECTION && event.shardId().equals(SHARD_ID))
         .hasSize(holdsElection ? 1 : 0);
+  }
+
+  @Test
+  void followerResignsAtAnUnfreezeOnlyIfItHasSentAConfirmation() {
+    TestNetwork.TestNode follower = startFollowerWithOneRecord();
+    // The record has empty logs, which only shard 1 holds.
+    follower.updateIndex(index -> FrozenLogs.closeIndex(index).setFreezeId(1));
+    network.advanceTime(Duration.ofSeconds(5));
+
+    follower.updateIndex(FrozenLogs::clearRecord);
+
+    assertThat(follower.events)
+        .filteredOn(event -> event.type() == ReplicationEvent.Type.RESIGNATION)
+        .map(ReplicationEvent::shardId)
+        .containsExactly(new ShardId(1, 1));
   }
 
   @Test

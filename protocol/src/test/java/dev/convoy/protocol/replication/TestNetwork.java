@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -152,10 +153,11 @@ final class TestNetwork {
 
     /** Freezes the index with empty logs. */
     void freezeIndex() {
-      IndexInfo.Builder index =
-          FrozenLogs.closeIndex(state.indices().get(1L).toBuilder())
-              .clearUnconfirmedShards()
-              .setFreezeId(1);
+      updateIndex(index -> FrozenLogs.closeIndex(index).clearUnconfirmedShards().setFreezeId(1));
+    }
+
+    void updateIndex(UnaryOperator<IndexInfo.Builder> update) {
+      IndexInfo.Builder index = update.apply(state.indices().get(1L).toBuilder());
       applyDelta(
           MetadataDelta.newBuilder()
               .setBaseVersion(state.version())

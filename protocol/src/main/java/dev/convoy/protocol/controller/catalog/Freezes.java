@@ -139,6 +139,19 @@ public final class Freezes {
     }
   }
 
+  /**
+   * Call it on a follower that has replaced the record of {@code former} with its leader's. An
+   * unconfirmed shard keeps its term, since a new one would cancel the rebuild that it may need in
+   * order to confirm. If its confirmation is still in flight, its primary resigns.
+   */
+  public static void startTermsOfConfirmedShards(Transaction transaction, IndexInfo former) {
+    for (ShardPlacement shard : transaction.listShards(former)) {
+      if (FrozenLogs.isConfirmed(former, shard.getKey().getShard())) {
+        transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary()));
+      }
+    }
+  }
+
   /** Makes every closed index depend on its copies again, instead of on its record. */
   public static void unfreezeAll(Transaction transaction) {
     for (IndexInfo index : transaction.getState().indices().values()) {

@@ -32,7 +32,6 @@ import dev.convoy.protocol.controller.merge.IndexMerges;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.placement.DiskShares;
-import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
@@ -354,7 +353,7 @@ public final class CatalogMirror {
       IndexInfo followed = toFollowedIndex(remote, local);
       Indices.replace(transaction, local, followed);
       if (FrozenLogs.isClosed(local) && !local.getFrozenLogs().equals(followed.getFrozenLogs())) {
-        ShardReconciler.startTerms(transaction, followed);
+        Freezes.startTermsOfConfirmedShards(transaction, local);
       }
       if (local.getMergedInto() != remote.getMergedInto()) {
         IndexMerges.removeFromTarget(transaction, local);

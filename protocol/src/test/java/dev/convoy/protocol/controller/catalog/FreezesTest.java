@@ -150,6 +150,15 @@ class FreezesTest {
   }
 
   @Test
+  void unfreezeKeepsTheTermOfAShardThatTheFollowerHasNotConfirmed() {
+    ShardPlacement before = east.getShard(oldest);
+    home.report(home.getShard(oldest), ShardReport.newBuilder().setUnfreeze(UnfreezeReason.WRITE));
+    east.mirror(home);
+    assertThat(FrozenLogs.isClosed(east.getIndex(oldest))).isFalse();
+    assertThat(east.getShard(oldest)).isEqualTo(before);
+  }
+
+  @Test
   void changedSettingReachesAFollowerThroughASnapshotAndKeepsItsOverride() {
     confirmLogs(east, LOG);
     east.putIndexSetting(oldest, IndexSettings.REPLICA_COUNT, "1");
