@@ -17,3 +17,5 @@ Status: dismissed
 - **Correction.** A put is not final against a visible version if a delete in a separate copy had seen the put, and had not seen that version. With this alone, the seed passes at 21d16710.
   If the delete had seen the visible version too, the check is unchanged.
 - **Test.** `SeparateDeletesTest.deleteSparesAnUnseenVersionThatPrecedesADisplacedOne` runs the sequence on real indices.
+
+A second model, which did not write the correction, read it against docs/catalog.md and confirmed it. A put that had itself seen the visible version still fails the check.
