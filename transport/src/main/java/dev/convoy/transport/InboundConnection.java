@@ -23,6 +23,7 @@ final class InboundConnection extends Connection {
 
   @Override
   void onHandshake(Handshake handshake) {
+    transport.backoff.resetDelays(handshake.sender().address());
     stripeId = handshake.stripeId();
     isExtraLane = handshake.isExtraLane();
     var key = new StripeReceiver.Key(handshake.sender(), stripeId);

@@ -25,8 +25,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -44,7 +47,7 @@ public final class NettyTransport implements Transport, Closeable {
   public static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
   static final String CLOSED_REASON = "the transport is closed";
-  private static final long RECONNECT_DELAY_MILLIS = 50;
+  private static final int MAX_QUEUED_HANDSHAKES = 10_000;
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final WriteBufferWaterMark RESPONSE_WATER_MARK =
       new WriteBufferWaterMark(8 << 20, 16 << 20);
@@ -53,6 +56,21 @@ public final class NettyTransport implements Transport, Closeable {
 
   /** Differs between the nodes of one machine, whose ticks are thus as unaligned as in a fleet. */
   final long tickOriginNanos = System.nanoTime();
+
+  final ReconnectBackoff backoff = new ReconnectBackoff();
+
+  /**
+   * The key exchanges and signatures of many reconnecting peers would delay an I/O thread until its
+   * other connections time out and reconnect too. A full queue closes the new connection.
+   */
+  final ExecutorService handshakeWorker =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MAX_QUEUED_HANDSHAKES),
+          Thread.ofPlatform().name("tls-transport").daemon().factory());
 
   private final TransportSettings settings;
   private final EventLoopGroup eventLoops;
@@ -212,6 +230,7 @@ public final class NettyTransport implements Transport, Closeable {
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     searchEventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     metadataEventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    handshakeWorker.shutdown();
   }
 
   @Nullable TransportTls getTls() {
@@ -234,15 +253,13 @@ public final class NettyTransport implements Transport, Closeable {
     return dispatcher;
   }
 
-  void scheduleConnect(OutboundConnection connection, long delayMillis) {
-    CompletableFuture.delayedExecutor(
-            delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-        .execute(
-            () -> {
-              if (!closed) {
-                connection.connect(settings);
-              }
-            });
+  void startConnect(OutboundConnection connection) {
+    Thread.startVirtualThread(
+        () -> {
+          if (!closed) {
+            connection.connect(settings);
+          }
+        });
   }
 
   void removeConnection(ConnectionKey key, OutboundConnection connection, boolean wasEstablished) {
@@ -258,7 +275,7 @@ public final class NettyTransport implements Transport, Closeable {
     }
   }
 
-  /** Limits the warning rate, because a misconfigured peer reconnects many times a second. */
+  /** Limits the warning rate, because many misconfigured peers may reconnect each second. */
   boolean tryAcquireWarning() {
     long now = System.nanoTime();
     long next = nextWarningNanos.get();
@@ -302,7 +319,11 @@ public final class NettyTransport implements Transport, Closeable {
                         selectDedicatedLoop(key.purpose()), eventLoops::next)),
             key,
             followsFailure);
-    scheduleConnect(connection, followsFailure ? RECONNECT_DELAY_MILLIS : 0);
+    if (followsFailure) {
+      var _ = backoff.waitUntilDue(key).thenRun(() -> startConnect(connection));
+    } else {
+      startConnect(connection);
+    }
     return connection;
   }
 
@@ -366,7 +387,10 @@ public final class NettyTransport implements Transport, Closeable {
       TransportTls tls = settings.tls();
       new InboundConnection(NettyTransport.this, channel.eventLoop())
           .initializeChannel(
-              channel, tls == null ? null : tls.serverContext().newHandler(channel.alloc()));
+              channel,
+              tls == null
+                  ? null
+                  : tls.serverContext().newHandler(channel.alloc(), handshakeWorker));
     }
   }
 }

@@ -55,6 +55,9 @@ final class OutboundConnection extends Connection {
   /** Null until the peer is known to accept fragments. */
   private volatile @Nullable StripeSender stripe;
 
+  /** Whether the peer's machine has accepted the socket, directly or from the proxy. */
+  private boolean isAccepted;
+
   private boolean awaitingInput = true;
   private int ticksAwaitingInput;
   private int idleTicks;
@@ -83,7 +86,7 @@ final class OutboundConnection extends Connection {
   /** Opens another connection of this one's stripe, on the same event loop. */
   OutboundConnection openLane() {
     var lane = new OutboundConnection(this);
-    transport.scheduleConnect(lane, 0);
+    transport.startConnect(lane);
     return lane;
   }
 
@@ -103,6 +106,7 @@ final class OutboundConnection extends Connection {
           .addListener(
               attempt -> {
                 if (attempt.isSuccess()) {
+                  isAccepted |= proxy == null;
                   sendHandshake(key.purpose(), stripeId, isExtraLane);
                 } else {
                   execute(() -> close(attempt.cause().toString()));
@@ -154,6 +158,7 @@ final class OutboundConnection extends Connection {
 
   @Override
   void onHandshake(Handshake handshake) {
+    transport.backoff.resetDelays(key.address());
     ticksAwaitingInput = 0;
     if (stripe != null) {
       stripe.sendFragments();
@@ -226,6 +231,11 @@ final class OutboundConnection extends Connection {
     if (isExtraLane) {
       return;
     }
+    if (!isAccepted) {
+      transport.backoff.resetDelays(key.address());
+    } else if (getPeer() == null) {
+      transport.backoff.recordFailedHandshake(key);
+    }
     transport.removeConnection(key, this, getPeer() != null);
     pendingRequests.keySet().forEach(requestId -> failRequest(requestId, reason));
     transport.reportDisconnect(key.address());
@@ -243,14 +253,20 @@ final class OutboundConnection extends Connection {
       @Override
       protected void initChannel(Channel channel) {
         if (proxy != null) {
-          channel.pipeline().addLast(new Socks5ProxyHandler(proxy));
+          var proxyHandler = new Socks5ProxyHandler(proxy);
+          proxyHandler.connectFuture().addListener(tunnel -> isAccepted = tunnel.isSuccess());
+          channel.pipeline().addLast(proxyHandler);
         }
         initializeChannel(
             channel,
             tls == null
                 ? null
                 : tls.clientContext()
-                    .newHandler(channel.alloc(), target.getHostString(), target.getPort()));
+                    .newHandler(
+                        channel.alloc(),
+                        target.getHostString(),
+                        target.getPort(),
+                        transport.handshakeWorker));
       }
     };
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.transport.OutboundConnection.ConnectionKey;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -194,6 +195,45 @@ class NettyTransportTest {
   }
 
   @Test
+  void backsOffFromFailedHandshakesUntilThePeerConnects() {
+    server.setMinPeerFeatureLevel(Integer.MAX_VALUE);
+    var key = new ConnectionKey(address, Action.Purpose.SEARCH, null);
+    for (long expectedMillis : new long[] {50, 100, 200, 400, 800, 1600, 3200, 3200}) {
+      assertTransportFailure(client.request(address, Action.SEARCH, PAYLOAD, TIMEOUT), false);
+      assertThat(client.backoff.getDelay(key)).hasMillis(expectedMillis);
+    }
+    server.setMinPeerFeatureLevel(0);
+    client.registerRequestHandler(Action.SEARCH, (_, payload) -> completedFuture(payload));
+
+    server.request(client.getLocalPeer().address(), Action.SEARCH, PAYLOAD, TIMEOUT).join();
+
+    assertThat(client.backoff.getDelay(key)).isEqualTo(ReconnectBackoff.MIN_DELAY);
+    assertThat(client.request(address, Action.SEARCH, PAYLOAD, TIMEOUT).join()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
+  void stoppedPeerEndsTheBackoffAndCausesNone() throws IOException {
+    server.setMinPeerFeatureLevel(Integer.MAX_VALUE);
+    var key = new ConnectionKey(address, Action.Purpose.SEARCH, null);
+    try (TestSocksProxy proxy = new TestSocksProxy()) {
+      List<NettyTransport> senders =
+          List.of(client, startTransport("home", "c", 0, proxy.getAddress()));
+      for (NettyTransport sender : senders) {
+        failRequests(sender, 3);
+        assertThat(sender.backoff.getDelay(key)).hasMillis(200);
+      }
+
+      server.close();
+
+      // The proxy accepts each socket and never answers, as in a partition.
+      for (NettyTransport sender : senders) {
+        failRequests(sender, 2);
+        assertThat(sender.backoff.getDelay(key)).isEqualTo(ReconnectBackoff.MIN_DELAY);
+      }
+    }
+  }
+
+  @Test
   void boundsTheQueueToAnUnresponsivePeer() throws IOException {
     try (ServerSocket unresponsive = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String target = "127.0.0.1:" + unresponsive.getLocalPort();
@@ -319,6 +359,12 @@ class NettyTransportTest {
       } else {
         assertThat(getFailure(response).getStatus()).isEqualTo(403);
       }
+    }
+  }
+
+  private void failRequests(NettyTransport sender, int requestCount) {
+    for (int count = 0; count < requestCount; count++) {
+      assertTransportFailure(sender.request(address, Action.SEARCH, PAYLOAD, TIMEOUT), false);
     }
   }
 

@@ -8,7 +8,9 @@ import dev.convoy.transport.Action;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
 import dev.convoy.transport.TransportTls;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,12 +18,15 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.cert.CertificateExpiredException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -150,6 +155,46 @@ class TransportSecurityTest {
   }
 
   @Test
+  void verifiesCertificatesOutsideTheIoThreads() throws Exception {
+    Set<String> threadNames = ConcurrentHashMap.newKeySet();
+    var trustManager =
+        new X509TrustManager() {
+          @Override
+          public void checkClientTrusted(X509Certificate[] chain, String authenticationType) {
+            threadNames.add("server on " + Thread.currentThread().getName());
+          }
+
+          @Override
+          public void checkServerTrusted(X509Certificate[] chain, String authenticationType) {
+            threadNames.add("client on " + Thread.currentThread().getName());
+          }
+
+          @Override
+          public X509Certificate[] getAcceptedIssuers() {
+            return new X509Certificate[0];
+          }
+        };
+    File certificate = directory.resolve("home/node/node.crt").toFile();
+    File key = directory.resolve("home/node/node.key").toFile();
+    var tls =
+        new TransportTls(
+            SslContextBuilder.forServer(certificate, key)
+                .trustManager(trustManager)
+                .clientAuth(ClientAuth.REQUIRE)
+                .build(),
+            SslContextBuilder.forClient()
+                .keyManager(certificate, key)
+                .trustManager(trustManager)
+                .build(),
+            Set.of(),
+            Set.of());
+
+    assertThat(listDeliveredActions("home", tls, tls)).containsOnly(Action.values());
+
+    assertThat(threadNames).containsOnly("server on tls-transport", "client on tls-transport");
+  }
+
+  @Test
   void secretsAreReadableOnlyByTheirOwner() throws IOException {
     for (String file : List.of("ca.key", "admin.secret", "home/node/node.key")) {
       assertThat(Files.getPosixFilePermissions(directory.resolve(file)))
@@ -188,6 +233,7 @@ class TransportSecurityTest {
     try (NettyTransport client = startTransport(clientCluster, clientTls);
         NettyTransport server = startTransport("home", serverTls)) {
       String address = server.getLocalPeer().address();
+      List<CompletableFuture<byte[]>> responses = new ArrayList<>();
       for (Action action : Action.values()) {
         server.registerMessageHandler(action, (_, _) -> messages.add(action));
         server.registerRequestHandler(
@@ -198,11 +244,9 @@ class TransportSecurityTest {
             });
         // The request follows the message on one connection, so its outcome comes after both.
         client.send(address, action, new byte[1]);
-        client
-            .request(address, action, new byte[1], Duration.ofMinutes(1))
-            .exceptionally(_ -> null)
-            .join();
+        responses.add(client.request(address, action, new byte[1], Duration.ofMinutes(1)));
       }
+      responses.forEach(response -> response.exceptionally(_ -> null).join());
     }
     assertThat(messages).isEqualTo(requests);
     return requests;
