@@ -158,6 +158,7 @@ public final class Allocator {
     boolean takesWrites = !RunningTime.isRolledOver(index);
     Comparator<String> byPreference =
         Comparator.comparing(topology::getHealth)
+            .thenComparing(node -> takesWrites && StartingNodes.isStarting(transaction, node))
             .thenComparing(node -> takesWrites && topology.isBusyController(node));
     String best = Collections.min(candidates, byPreference);
     List<String> equals =

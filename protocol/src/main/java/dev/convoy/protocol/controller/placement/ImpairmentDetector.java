@@ -204,6 +204,7 @@ public final class ImpairmentDetector {
         });
     NodeLoads nodeLoads = transaction.getSamples().getNodeLoads();
     nodeLoads.recordRound(transaction.getState().nodes(), loads);
+    transaction.getSamples().getStartingNodes().recordRound(transaction, liveSessions);
     slowNodes.recordRound(
         loads, nodeLoads, liveSessions, Leadership.isLeader(transaction.getCluster()));
   }

@@ -75,7 +75,7 @@ final class PrimaryBalancer {
         (set, shards) -> {
           String source = findMainPrimary(shards);
           double power = nodeLoads.getPower(source);
-          listCommonVoters(shards).stream()
+          streamTargets(shards, source)
               .filter(node -> topology.isAvailable(node) && !topology.isBusyController(node))
               .filter(node -> setCounts.getOrDefault(node, 0) < setCounts.getOrDefault(source, 0))
               .max(Comparator.comparingDouble(nodeLoads::getPower))
@@ -194,7 +194,7 @@ final class PrimaryBalancer {
         handoverCount < MAX_HANDOVERS_PER_ROUND && remaining.hasNext(); ) {
       List<ShardPlacement> shards = remaining.next();
       String source = findMainPrimary(shards);
-      String target = listCommonVoters(shards).stream().min(byPreference).orElse(source);
+      String target = streamTargets(shards, source).min(byPreference).orElse(source);
       int sourceCount = setCounts.getOrDefault(source, 0);
       boolean isBetter =
           isAvoided.test(source) == isAvoided.test(target)
@@ -231,10 +231,11 @@ final class PrimaryBalancer {
     return setCounts;
   }
 
-  private static List<String> listCommonVoters(List<ShardPlacement> shards) {
+  /** Returns the common voters of {@code shards} that may take over from {@code source} now. */
+  private Stream<String> streamTargets(List<ShardPlacement> shards, String source) {
     return shards.getFirst().getVotersList().stream()
         .filter(node -> shards.stream().allMatch(shard -> shard.getVotersList().contains(node)))
-        .toList();
+        .filter(node -> !StartingNodes.defersHandover(transaction, source, node));
   }
 
   /** Returns the node that is, or is about to become, the primary of most of {@code shards}. */

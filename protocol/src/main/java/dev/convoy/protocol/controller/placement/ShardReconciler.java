@@ -95,7 +95,15 @@ public final class ShardReconciler {
     }
     if (!topology.keepsPrimary(shard.getPrimary(), index)
         && shard.getPreferredPrimary().isEmpty()) {
-      List<String> successors = shard.getVotersList().stream().filter(topology::isUsable).toList();
+      String primary = shard.getPrimary();
+      List<String> successors =
+          shard.getVotersList().stream()
+              .filter(topology::isUsable)
+              .filter(
+                  node ->
+                      !topology.isOnlySlow(primary)
+                          || !StartingNodes.defersHandover(transaction, primary, node))
+              .toList();
       if (!successors.isEmpty()) {
         shard.setPreferredPrimary(Allocator.selectSuccessor(transaction, shard, successors));
       }

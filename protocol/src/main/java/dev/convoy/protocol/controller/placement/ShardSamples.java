@@ -29,6 +29,7 @@ public final class ShardSamples {
   private final Map<Long, Long> searchesByIndex = new TreeMap<>();
   private final PlacementGroups.PeakRates peaks = new PlacementGroups.PeakRates();
   private final NodeLoads nodeLoads = new NodeLoads();
+  private final StartingNodes startingNodes = new StartingNodes();
   private final BurstDetector bursts = new BurstDetector();
   private @Nullable Long windowStartMillis;
   private StreamRates rates = new StreamRates(null, ClusterState.EMPTY, Map.of(), Map.of(), 0, 1);
@@ -108,6 +109,10 @@ public final class ShardSamples {
 
   public NodeLoads getNodeLoads() {
     return nodeLoads;
+  }
+
+  StartingNodes getStartingNodes() {
+    return startingNodes;
   }
 
   public StreamRates getRates() {

@@ -124,14 +124,17 @@ public final class Topology {
    * takes few writes, so a node that is only somewhat slow keeps its hundreds of them.
    */
   boolean keepsPrimary(String name, IndexInfo index) {
+    return isUsable(name) || (RunningTime.isRolledOver(index) && isOnlySlow(name));
+  }
+
+  /** Returns whether only steal or slow commits keep {@code name} from being usable. */
+  boolean isOnlySlow(String name) {
     NodeInfo node = dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance());
-    return isUsable(name)
-        || (RunningTime.isRolledOver(index)
-            && (node.getImpairment() == NodeInfo.Impairment.CPU_STEAL
-                || node.getImpairment() == NodeInfo.Impairment.SLOW_COMMITS)
-            && node.getAlive()
-            && !node.getDraining()
-            && node.getDiskLevel() != NodeInfo.DiskLevel.FULL);
+    return (node.getImpairment() == NodeInfo.Impairment.CPU_STEAL
+            || node.getImpairment() == NodeInfo.Impairment.SLOW_COMMITS)
+        && node.getAlive()
+        && !node.getDraining()
+        && node.getDiskLevel() != NodeInfo.DiskLevel.FULL;
   }
 
   /** Returns whether only steal keeps {@code name} from being available. */

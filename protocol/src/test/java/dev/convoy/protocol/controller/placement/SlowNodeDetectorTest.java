@@ -9,6 +9,7 @@ import dev.convoy.model.proto.ImpairmentSurveyRequest;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeInfo.Impairment;
 import dev.convoy.model.proto.NodeLoad;
+import dev.convoy.model.proto.SetNodeDraining;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.ControllerFixture;
 import java.time.Duration;
@@ -92,6 +93,70 @@ class SlowNodeDetectorTest {
     assertThat(home.getState().shards().values())
         .flatMap(ShardPlacement::getVotersList)
         .contains("home-17");
+  }
+
+  @Test
+  void restartedNodeGetsLoadedPrimariesOnlyAfterItsStart() {
+    runRounds(5, this::addNoFault);
+    restartNode(slowNode);
+
+    runRounds(StartingNodes.START_ROUNDS, this::addNoFault);
+    assertThat(listWritePrimaries()).doesNotContain(slowNode);
+    runRounds(10, this::addNoFault);
+    assertThat(listWritePrimaries()).contains(slowNode);
+  }
+
+  @Test
+  void restartedNodeGetsIdlePrimariesAtOnce() {
+    runRounds(5, (_, load) -> load.clearWrites());
+    restartNode(slowNode);
+
+    runRounds(10, (_, load) -> load.clearWrites());
+    assertThat(listWritePrimaries()).contains(slowNode);
+  }
+
+  @Test
+  void primaryWithStealStaysWhileItsBackupsStart() {
+    BiConsumer<String, NodeLoad.Builder> fault =
+        (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 300 : 20);
+    runRounds(5, this::addNoFault);
+    listBackupsOfSlowNode().forEach(this::restartNode);
+
+    runRounds(StartingNodes.START_ROUNDS, fault);
+    assertThat(listImpairments()).isEqualTo(Map.of(slowNode, Impairment.CPU_STEAL));
+    assertThat(listWritePrimaries()).contains(slowNode);
+    runRounds(2, fault);
+    assertThat(listWritePrimaries()).doesNotContain(slowNode);
+  }
+
+  @Test
+  void drainedPrimaryDoesNotWaitForStartingBackups() {
+    runRounds(5, this::addNoFault);
+    listBackupsOfSlowNode().forEach(this::restartNode);
+    var drain = SetNodeDraining.newBuilder().setNode(slowNode).setDraining(true).build();
+
+    home.update(transaction -> Nodes.setDraining(transaction, drain));
+    runRounds(2, this::addNoFault);
+
+    assertThat(listWritePrimaries()).doesNotContain(slowNode);
+  }
+
+  @Test
+  void successorOfADeadPrimaryIsNotTheStartingBackup() {
+    runRounds(5, this::addNoFault);
+    List<String> backups = listBackupsOfSlowNode();
+    String zone = Nodes.getNode(home.getState(), backups.getFirst()).getZone();
+    List<String> restartedNodes =
+        backups.stream()
+            .filter(node -> Nodes.getNode(home.getState(), node).getZone().equals(zone))
+            .toList();
+    restartedNodes.forEach(this::restartNode);
+
+    home.setAlive(slowNode, false);
+
+    assertThat(listWritePrimaries())
+        .doesNotContain(slowNode)
+        .doesNotContainAnyElementsOf(restartedNodes);
   }
 
   @Test
@@ -269,6 +334,19 @@ class SlowNodeDetectorTest {
     cluster.createStreams(STREAM_COUNT);
     cluster.runUntilStable();
     return cluster;
+  }
+
+  private void restartNode(String node) {
+    home.register(Integer.parseInt(node.substring("home-".length())));
+  }
+
+  private List<String> listBackupsOfSlowNode() {
+    return listWriteShards().stream()
+        .filter(shard -> shard.getPrimary().equals(slowNode))
+        .flatMap(shard -> shard.getVotersList().stream())
+        .filter(node -> !node.equals(slowNode))
+        .distinct()
+        .toList();
   }
 
   private void rollOverStreams() {
