@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,10 @@ public final class ImpairmentDetector {
   /** The rounds that a node without progress gets for its handovers. */
   static final int HANDOVER_ROUNDS = 5;
 
-  /** An address is itself at fault if more nodes miss it, and more than a tenth of them. */
+  /**
+   * An address is itself at fault if more nodes miss it, and either more than a tenth of them or
+   * its node is busy.
+   */
   private static final int MAX_UNRELATED_FAILURES = 2;
 
   /** A node with this much steal delays every bulk that it coordinates. */
@@ -108,7 +112,8 @@ public final class ImpairmentDetector {
     recordLoads(transaction, answers, liveSessions);
     answers.forEach((node, survey) -> getHistory(node).recordProbes(survey, disputed));
     Map<String, Set<String>> failedLinks = findFailedLinks(answers.keySet());
-    Set<String> faultyAddresses = findFaultyAddresses(answers);
+    Set<String> faultyAddresses =
+        findFaultyAddresses(answers, transaction.getSamples().getNodeLoads());
     for (NodeInfo node : state.nodes().values()) {
       ImpairmentSurvey survey = answers.get(node);
       if (survey != null) {
@@ -213,7 +218,8 @@ public final class ImpairmentDetector {
    * Returns the addresses that many nodes of several zones miss in this round, as they do an
    * overloaded node. Failures within one zone point to that zone's link instead.
    */
-  private static Set<String> findFaultyAddresses(Map<NodeInfo, ImpairmentSurvey> answers) {
+  private static Set<String> findFaultyAddresses(
+      Map<NodeInfo, ImpairmentSurvey> answers, NodeLoads nodeLoads) {
     Map<String, List<String>> zonesByAddress = new HashMap<>();
     answers.forEach(
         (node, survey) ->
@@ -224,12 +230,21 @@ public final class ImpairmentDetector {
                         zonesByAddress
                             .computeIfAbsent(address, _ -> new ArrayList<>())
                             .add(node.getZone())));
+    Set<String> busyAddresses =
+        answers.keySet().stream()
+            .filter(node -> nodeLoads.isBusy(node.getName()))
+            .map(NodeInfo::getTransportAddress)
+            .collect(Collectors.toSet());
     zonesByAddress
-        .values()
+        .entrySet()
         .removeIf(
-            zones ->
-                zones.size() <= Math.max(MAX_UNRELATED_FAILURES, answers.size() / 10)
-                    || Set.copyOf(zones).size() == 1);
+            entry -> {
+              List<String> zones = entry.getValue();
+              return zones.size() <= MAX_UNRELATED_FAILURES
+                  || (zones.size() <= answers.size() / 10
+                      && !busyAddresses.contains(entry.getKey()))
+                  || Set.copyOf(zones).size() == 1;
+            });
     return zonesByAddress.keySet();
   }
 

@@ -6,6 +6,7 @@ import dev.convoy.model.proto.ImpairmentSurvey;
 import dev.convoy.model.proto.ImpairmentSurveyRequest;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeInfo.Impairment;
+import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.failover.WriteObstacle;
@@ -27,6 +28,7 @@ class ImpairmentDetectorTest {
   private final Map<String, Long> logWaitsMillis = new HashMap<>();
   private final Set<Set<String>> failedLinks = new HashSet<>();
   private ControllerFixture home = createCluster(3);
+  private String busyNode = "";
   private boolean reportsDisconnects = true;
   private boolean primariesHandOver = true;
 
@@ -150,6 +152,20 @@ class ImpairmentDetectorTest {
   }
 
   @Test
+  void busyNodeThatAFewNodesMissIsImpairedAlone() {
+    home = createCluster(60);
+    busyNode = "home-59";
+    runRounds(5);
+    IntStream.range(0, 4).forEach(node -> failedLinks.add(Set.of("home:" + node, "home:59")));
+    runRounds(10);
+    assertThat(listImpairments()).containsOnlyKeys("home-59");
+
+    busyNode = "";
+    runRounds(10);
+    assertThat(listImpairments()).hasSize(5);
+  }
+
+  @Test
   void zoneWithoutALinkToAnotherClusterIsImpaired() {
     home = createCluster(30);
     IntStream.range(0, 10).forEach(node -> failedLinks.add(Set.of("home:" + 3 * node, EAST_SEED)));
@@ -208,6 +224,11 @@ class ImpairmentDetectorTest {
             .filter(peer -> !peer.equals(address))
             .toList();
     return ImpairmentSurvey.newBuilder()
+        .setLoad(
+            NodeLoad.newBuilder()
+                .setIntervalMillis(1_000)
+                .setCoreCount(2)
+                .setCpuMillis(node.getName().equals(busyNode) ? 1_900 : 0))
         .setLogWaitMillis(logWaitsMillis.getOrDefault(node.getName(), 0L))
         .addAllSuggestedAddresses(reportsDisconnects ? unreachable : List.of())
         .addAllUnreachableAddresses(
