@@ -24,7 +24,7 @@ sys.path.append(str(ROOT_DIRECTORY / "system-tests/cases/lib"))
 
 from clients import create_targets  # noqa: E402
 from common import call_api, is_writable, log_message, send_request, start_cluster, wait_until  # noqa: E402
-from fault_schedule import NODE_FAULTS, REGION_FAULTS, FaultSchedule  # noqa: E402
+from fault_schedule import DISK_FAULTS, NODE_FAULTS, REGION_FAULTS, FaultSchedule  # noqa: E402
 
 STREAMS = ("gen-a", "gen-b")
 FIRST_MILLIS, STEP_MILLIS = 1_700_000_000_000, 60_000
@@ -166,7 +166,7 @@ def parse_arguments():
     parser.add_argument("--nodes", type=int, default=3, help="nodes per region; node faults need at least 3")
     parser.add_argument("--seconds", type=int, default=180)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", nargs="+", choices=("none", *NODE_FAULTS, *REGION_FAULTS))
+    parser.add_argument("--faults", nargs="+", choices=("none", *NODE_FAULTS, *REGION_FAULTS, *DISK_FAULTS))
     return parser.parse_args()
 
 

@@ -24,7 +24,7 @@ sys.path.append(str(ROOT_DIRECTORY / "system-tests/cases/lib"))
 
 from clients import COMPACTION_SETTINGS, THREAD_COUNT, Clients, create_targets  # noqa: E402
 from common import call_api, is_writable, start_cluster, wait_until  # noqa: E402
-from fault_schedule import NODE_FAULTS, REGION_FAULTS, FaultSchedule  # noqa: E402
+from fault_schedule import DISK_FAULTS, NODE_FAULTS, REGION_FAULTS, FaultSchedule  # noqa: E402
 
 WINDOW_SECONDS = 60
 MIN_WINDOW_WRITE_COUNT = 100
@@ -40,7 +40,7 @@ def parse_arguments():
     parser.add_argument("--processes", type=int, default=5, help=f"client processes, with {THREAD_COUNT} threads each")
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", nargs="+", choices=("none", *NODE_FAULTS, *REGION_FAULTS))
+    parser.add_argument("--faults", nargs="+", choices=("none", *NODE_FAULTS, *REGION_FAULTS, *DISK_FAULTS))
     parser.add_argument("--compaction", action="store_true", help="seal, erase and expire retention leases within seconds")
     parser.add_argument("--freeze", action="store_true", help="freeze each generation after 1 s without a write")
     parser.add_argument("--sparse", action="store_true", help="write each id rarely, so that no later put hides a wrong merge")

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """As check_linearizability.py, but the cluster starts on $CONVOY_LEVEL_3_RELEASE and is upgraded between the faults.
 
-One node is upgraded after each fault, in seeded order. The faults then continue for --seconds at the new feature level.
+One node is upgraded after each fault, in seeded order. The faults then continue for --seconds at the new feature level,
+with the effect of --freeze, which the old release refuses.
 """
 import concurrent.futures
 import os
@@ -15,7 +16,7 @@ from check_linearizability import check_record, parse_arguments, record_history
 from fault_schedule import RECOVERY_TIMEOUT_SECONDS, FaultSchedule
 
 import common
-from common import log_message, send_request, wait_until
+from common import call_api, log_message, send_request, wait_until
 
 NEW_LAUNCHER, OLD_LAUNCHER = common.LAUNCHER, os.environ["CONVOY_LEVEL_3_RELEASE"]
 OLD_FEATURE_LEVEL = 3
@@ -55,6 +56,8 @@ class UpgradeSchedule(FaultSchedule):
             super().inject_faults(names, 0.1)
         wait_until(lambda: all(send_request(node["port"], "GET", "/_cluster/upgrade")[1].get("feature_level", 0) > OLD_FEATURE_LEVEL
                                for node in self.nodes), RECOVERY_TIMEOUT_SECONDS, "the feature level rises")
+        for node in self.nodes:
+            call_api(node["port"], "PUT", "/_cluster/settings", {"persistent": {"cluster.generation.freeze_delay": "1s"}})
         super().inject_faults(names, seconds)
 
 

@@ -48,7 +48,8 @@ def create_write(entry, request, result, is_stable, is_group_stable):
     is_refused = error_type in ("version_conflict_engine_exception", "document_missing_exception")
     if error_type == "tail_outstanding_exception" or not (is_unknown or is_refused or "result" in result):
         return None
-    if is_unknown and action == "noop":
+    # Beside an outstanding tail, a noop takes effect in the merge whether or not its response arrives.
+    if is_unknown and action == "noop" and is_stable:
         return None
 
     def apply_to_visible(document, visible):

@@ -3,16 +3,23 @@ import contextlib
 import math
 import os
 import random
+import shutil
 import signal
+import subprocess
 import time
 
 from clients import SHARED_TARGETS
-from common import is_reconciled, is_writable, log_message, send_request, wait_until
+from common import is_reconciled, is_writable, log_message, restore_snapshot, send_request, wait_until
+from restores import take_over_store
 
 NODE_FAULTS = ("kill_node", "stop_node", "pause_node", "throttle_node", "isolate_node", "partition_nodes", "reset_connections",
                "slow_node", "drain_node", "kill_store")
-REGION_FAULTS = ("switchover", "failover", "double_failover", "restart_region", "reset_region_link")
+REGION_FAULTS = ("switchover", "failover", "double_failover", "restart_region", "reset_region_link", "isolate_follower",
+                 "crash_during_merge")
+# These run only if --faults names them. restore_region needs a failover group, and the other two need three nodes.
+DISK_FAULTS = ("restore_region", "restore_node", "erase_node")
 RECOVERY_TIMEOUT_SECONDS = 120
+ACCEPT_LOSS_DELAY_SECONDS = 20
 
 
 class FaultSchedule:
@@ -20,6 +27,9 @@ class FaultSchedule:
         self.cluster, self.nodes, self.generator = cluster, nodes, random.Random(seed)
         self.regions = sorted({node["region"] for node in nodes})
         self.periods = [{"leader": "home", "start": 0, "end": math.inf}]
+        # A context manager inside which no client writes. Without one, a leader is restored only after a switchover.
+        self.suspend_writes = None
+        self.saved_region, self.saved_node = None, None
 
     def send_operator_request(self, node, method, path):
         status = send_request(node["port"], method, path, timeout=45)[0]
@@ -101,6 +111,16 @@ class FaultSchedule:
         elif name == "restart_region":
             region = self.generator.choice([leader, follower["region"]])
             self.run_commands([("kill", region), ("start", region)])
+        elif name == "isolate_follower":
+            self.run_commands([("partition", follower["region"], region) for region in self.regions if region != follower["region"]])
+            time.sleep(self.generator.choice([5, 25]))
+            self.cluster.run_command("heal")
+        elif name == "crash_during_merge":
+            successor = self.replace_leader(leader, None)
+            time.sleep(self.generator.uniform(0, 3))
+            node = self.generator.choice([node for node in self.nodes if node["region"] in (leader, successor)])
+            self.send_signal(node, signal.SIGKILL)
+            self.run_commands([("kill", node["name"]), ("start", node["name"])])
         elif name == "reset_region_link":
             self.cluster.run_command("link", leader, follower["region"], "--round-trip", "400ms", "--fail-rate", "0.5")
             time.sleep(8)
@@ -110,11 +130,93 @@ class FaultSchedule:
                 leader = self.replace_leader(leader, self.generator.choice([None, None, "pause", "kill"]))
         self.periods.append({"leader": self.wait_for_convergence(), "start": time.monotonic(), "end": math.inf})
 
+    def save_disks(self, target, suffix):
+        self.cluster.run_command("kill", target)
+        for node in self.cluster.list_nodes(target):
+            shutil.rmtree(node["data_dir"] + suffix, ignore_errors=True)
+            subprocess.run(["cp", "-a", node["data_dir"], node["data_dir"] + suffix], check=True)
+        self.cluster.run_command("start", target)
+
+    def restore_disks(self, target, suffix):
+        is_file_copy = self.generator.random() < 0.3
+        log_message("restoring", target, "from a file copy" if is_file_copy else "from a volume snapshot")
+        for node in self.cluster.list_nodes(target):
+            if is_file_copy:
+                shutil.rmtree(node["data_dir"])
+                subprocess.run(["cp", "-a", node["data_dir"] + suffix, node["data_dir"]], check=True)
+            else:
+                restore_snapshot(node["data_dir"] + suffix, node["data_dir"])
+        self.cluster.run_command("start", target)
+
+    def wait_for_green(self, region):
+        ports = [node["port"] for node in self.nodes if node["region"] == region]
+        wait_until(lambda: all(send_request(port, "GET", "/_cluster/health/*")[1].get("status") == "green" for port in ports),
+                   RECOVERY_TIMEOUT_SECONDS, f"the shards of {region} are green")
+
+    def replace_node_disk(self, name):
+        """Replaces one disk of a green region, so that the other voters hold every write. The first restore_node only saves a disk."""
+        region = self.generator.choice([self.periods[-1]["leader"], *self.regions])
+        node = self.generator.choice([node for node in self.nodes if node["region"] == region])
+        if name == "restore_node" and not self.saved_node:
+            self.saved_node = node
+            self.save_disks(node["name"], ".node-backup")
+            return
+        if name == "restore_node":
+            node, self.saved_node = self.saved_node, None
+        self.wait_for_green(node["region"])
+        self.cluster.run_command("kill", node["name"])
+        if name == "restore_node":
+            self.restore_disks(node["name"], ".node-backup")
+        else:
+            self.cluster.erase_data(node["name"])
+            self.cluster.run_command("start", node["name"])
+
+    def restore_region(self):
+        """Alternates between a backup and its restore. The other regions hold every acknowledged write, so none may be lost."""
+        leader = self.wait_for_convergence()
+        if not self.saved_region:
+            self.saved_region = self.generator.choice([leader, leader, *self.regions])
+            self.save_disks(self.saved_region, ".region-backup")
+            return
+        region, self.saved_region, self.saved_node = self.saved_region, None, None
+        node = next(node for node in self.nodes if node["region"] == region)
+        if region == leader and not self.suspend_writes:
+            successor = self.generator.choice([node for node in self.nodes if node["region"] != region])
+            wait_until(lambda: self.send_operator_request(successor, "POST", "/_failover/promote") == 200,
+                       RECOVERY_TIMEOUT_SECONDS, "a switchover")
+        with self.suspend_writes() if region == leader and self.suspend_writes else contextlib.nullcontext():
+            self.wait_for_convergence("*")
+            self.cluster.run_command("kill", region)
+        self.restore_disks(region, ".region-backup")
+        wait_until(lambda: self.send_operator_request(node, "POST", "/_failover/mark_restored") == 200,
+                   RECOVERY_TIMEOUT_SECONDS, "mark_restored succeeds")
+        wait_until(self.accept_restored_loss, RECOVERY_TIMEOUT_SECONDS, "a leader is complete")
+        take_over_store(node["port"])
+
+    def accept_restored_loss(self):
+        """Returns whether a leader is complete. Otherwise sends accept_loss to one that has the tails of all members."""
+        if wait_until(lambda: any(is_reconciled(node["port"]) for node in self.nodes), ACCEPT_LOSS_DELAY_SECONDS):
+            return True
+        for node in self.nodes:
+            state = send_request(node["port"], "GET", "/_failover")[1]
+            if state.get("writable") and not state["unreconciled_shards"]:
+                self.send_operator_request(node, "POST", "/_failover/accept_loss")
+                break
+        return False
+
+    def inject_disk_fault(self, name):
+        if name != "restore_region":
+            self.replace_node_disk(name)
+            return
+        self.periods[-1]["end"] = time.monotonic()
+        self.restore_region()
+        self.periods.append({"leader": self.wait_for_convergence(), "start": time.monotonic(), "end": math.inf})
+
     def run_commands(self, commands):
         for command in commands:
             self.cluster.run_command(*command)
 
-    def wait_for_convergence(self):
+    def wait_for_convergence(self, targets=",".join(SHARED_TARGETS)):
         """Returns the leader once it is the only one, has merged every tail, and every node answers fresh reads."""
         leaders = set()
 
@@ -122,9 +224,17 @@ class FaultSchedule:
             leaders.clear()
             leaders.update(node["region"] for node in self.nodes if is_reconciled(node["port"]))
             return len(leaders) == 1 and all(
-                send_request(node["port"], "GET", f"/{','.join(SHARED_TARGETS)}/_count?max_staleness=0")[0] == 200 for node in self.nodes)
+                send_request(node["port"], "GET", f"/{targets}/_count?max_staleness=0")[0] == 200 for node in self.nodes)
         wait_until(is_converged, RECOVERY_TIMEOUT_SECONDS, "the regions converge")
         return leaders.pop()
+
+    def inject_fault(self, name):
+        if name in NODE_FAULTS:
+            self.inject_node_fault(name)
+        elif name in REGION_FAULTS:
+            self.inject_region_fault(name)
+        elif name in DISK_FAULTS:
+            self.inject_disk_fault(name)
 
     def inject_faults(self, names, seconds):
         deadline = time.monotonic() + seconds
@@ -132,7 +242,4 @@ class FaultSchedule:
             time.sleep(self.generator.choice([0.2, 1, 3, 6]))
             name = self.generator.choice(names)
             log_message(f"{name} at {time.monotonic():.3f}")
-            if name in NODE_FAULTS:
-                self.inject_node_fault(name)
-            elif name in REGION_FAULTS:
-                self.inject_region_fault(name)
+            self.inject_fault(name)
