@@ -8,6 +8,7 @@ import argparse
 import collections
 import concurrent.futures
 import contextlib
+import copy
 import json
 import math
 import multiprocessing
@@ -262,9 +263,23 @@ def check_record(record_directory):
     return int(bool(violation_count))
 
 
+def check_planted_hits(entries, is_versioned):
+    """Removes the first hit of every second response. Returns whether that is rejected in each kind of search."""
+    entries = copy.deepcopy(entries)
+    for entry in entries[::2]:
+        del entry.get("response", {}).get("hits", {}).get("hits", [])[:1]
+    kinds = count_rejected_kinds(entries, is_versioned)
+    print(f"missing hits: rejected by {dict(kinds)}")
+    return all(kinds[kind] for kind in ("search", "token", "ranking"))
+
+
+def count_rejected_kinds(entries, is_versioned):
+    return collections.Counter(violation.split()[4] for violation in check_entries(entries, is_versioned)[0])
+
+
 def check_planted_errors(record_directory):
     """Hides one put or delete from the model, or adds a write that no node has. Searches and final reads must both expose each."""
-    is_correct = True
+    is_correct = check_planted_hits(read_entries(record_directory / "versioned-a.jsonl"), True)
     for name, (writer_class, _) in WRITERS.items():
         entries = read_entries(record_directory / f"{name}.jsonl")
         changes = [change for entry in entries if entry["kind"] == "write" for change in entry["changes"]]
@@ -278,7 +293,7 @@ def check_planted_errors(record_directory):
             planted_records[error] = [{**entry, "changes": [change for change in entry["changes"] if change[1] != serial]}
                                       if entry["kind"] == "write" else entry for entry in entries]
         for error, planted_entries in planted_records.items():
-            kinds = collections.Counter(violation.split()[4] for violation in check_entries(planted_entries, writer_class.is_versioned)[0])
+            kinds = count_rejected_kinds(planted_entries, writer_class.is_versioned)
             print(f"{name}, {error}: rejected by {dict(kinds)}")
             is_correct &= bool(kinds["all"] and kinds["search"])
     return int(not is_correct)
