@@ -158,7 +158,7 @@ final class CatalogWorkload {
     return null;
   }
 
-  private static Change createCredentialChange(String name, String json) {
+  static Change createCredentialChange(String name, String json) {
     Resource credential =
         Resource.newBuilder().setKind(Resource.Kind.CREDENTIAL).setName(name).setJson(json).build();
     return new Change(

@@ -11,6 +11,8 @@ enum FaultScript {
   TWO_VOTERS(Invariant.MAJORITY_DURABLE),
   RESTORED_FORMER_LEADER(Invariant.NO_SILENT_GAP),
   FORGOTTEN_VOTE(Invariant.NO_SILENT_GAP),
+  PROMOTION_BESIDE_ISOLATED_LEADER(Invariant.NO_SILENT_GAP),
+  FORGOTTEN_CATALOG_CHANGE(Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY),
   REUSED_STOP_RECORD(Invariant.COMMITTED_METADATA_SURVIVES),
   ALTERNATING_COMMITS(Invariant.REACHABLE_OBJECTS_STAY),
   DELETION_UNKNOWN_TO_SUCCESSOR(Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY);
@@ -40,6 +42,9 @@ enum FaultScript {
       case TWO_VOTERS -> new ReplicationScripts(seed)::writeWithTwoVoters;
       case RESTORED_FORMER_LEADER -> new MergeScripts(seed)::restoreFormerLeader;
       case FORGOTTEN_VOTE -> new MergeScripts(seed)::restoreVoterBesideFormerLeader;
+      case PROMOTION_BESIDE_ISOLATED_LEADER ->
+          new UngroupedScripts(seed)::promoteBesideIsolatedLeader;
+      case FORGOTTEN_CATALOG_CHANGE -> new UngroupedScripts(seed)::restoreLeaderAfterCatalogChange;
       case REUSED_STOP_RECORD -> new ControllerScripts(seed)::reuseStopRecord;
       case ALTERNATING_COMMITS -> new StoreScripts(seed)::uploadAlternatingCommits;
       case DELETION_UNKNOWN_TO_SUCCESSOR -> new MergeScripts(seed)::deleteStreamWithoutSuccessor;

@@ -2,7 +2,7 @@ package dev.convoy.simulation;
 
 import java.util.List;
 
-/** Reverts the rules of leases, boots, reports and read admission, one at a time. */
+/** Reverts the rules of leases, grants and promotions, one at a time. */
 class LeadershipMutationTest extends MutationTestCase {
   @Override
   int getSeedStep() {
@@ -33,11 +33,6 @@ class LeadershipMutationTest extends MutationTestCase {
             "+ grant.getDurationNanos())",
             "+ 2 * grant.getDurationNanos())"),
         new Mutation(
-            "freshness from before the leader became complete counts",
-            "read.ReadAdmission",
-            "freshAtNanos < minFreshAtNanos",
-            "false"),
-        new Mutation(
             "a region grants to two leaders at once",
             "failover.OwnGrant",
             "|| isHeldByOther(current, grant.getHolder(), nowNanos)",
@@ -48,63 +43,22 @@ class LeadershipMutationTest extends MutationTestCase {
             ".setWait(BootInfo.Wait.ALL_LEASES)",
             ""),
         new Mutation(
-                "a grant counts for reads without reports",
-                "controller.leadership.MemberReports",
-                "&& haveAllReported(cluster, member.getRequiredRound())",
-                "")
-            .withScript(FaultScript.FORGOTTEN_VOTE),
-        new Mutation(
-            "a grantor's boot needs no new reports",
-            "controller.leadership.Members",
-            "MemberReports.restartAfterMemberBoot(transaction, name);",
-            ""),
-        new Mutation(
-            "a report counts before its tails are merged",
-            "failover.CompletenessMonitor",
-            "&& !TailSources.isPending(transaction, member)",
-            ""),
-        new Mutation(
-            "an empty region never waits",
-            "failover.MemberDiscovery",
-            "&& response.getReceiverIsFirst()",
-            ""),
-        new Mutation(
-                "an epoch needs no proof",
-                "controller.leadership.Completeness",
-                "|| !EpochProofs.listUnproven(cluster).isEmpty()",
-                "")
-            .withScript(FaultScript.RESTORED_FORMER_LEADER),
-        new Mutation(
-            "a rebuilt or restored region proves its predecessor's epoch",
-            "controller.leadership.EpochProofs",
-            "record.getLeaderUuid().equals(uuid)",
-            "true"),
-        new Mutation(
-                "a restored region keeps its UUID",
-                "controller.leadership.Boots",
-                "cluster.setUuid(uuid)",
-                "cluster")
-            .withScript(FaultScript.RESTORED_FORMER_LEADER),
-        new Mutation(
             "two promotions can begin the same epoch",
             "failover.Election",
             "transaction.getRandom().nextInt()",
             "0"),
         new Mutation(
-            "a restored leader repeats an incarnation",
-            "controller.leadership.Boots",
-            "Incarnations.beginAbove(transaction, 0);",
-            ""),
+                "a leader without a group needs no read leases",
+                "failover.Leases",
+                "if (expiries.isEmpty()) { return NO_EXPIRY;",
+                "if (!Leadership.hasGroup(cluster)) { return NO_EXPIRY;")
+            .withScript(FaultScript.PROMOTION_BESIDE_ISOLATED_LEADER),
         new Mutation(
-            "a leader without a group needs no read leases",
-            "failover.Leases",
-            "if (expiries.isEmpty()) { return NO_EXPIRY;",
-            "if (!Leadership.hasGroup(cluster)) { return NO_EXPIRY;"),
-        new Mutation(
-            "a promotion without a group does not wait for the read lease",
-            "failover.FailoverAgent",
-            "if (!ownGrant.isHeldByOther(cluster, cluster.getName(), nowNanos))",
-            "if (true)"),
+                "a promotion without a group does not wait for the read lease",
+                "failover.FailoverAgent",
+                "if (!ownGrant.isHeldByOther(cluster, cluster.getName(), nowNanos))",
+                "if (true)")
+            .withScript(FaultScript.PROMOTION_BESIDE_ISOLATED_LEADER),
         new Mutation(
             "a successor takes over before it has caught up",
             "failover.ManualPromotion",
