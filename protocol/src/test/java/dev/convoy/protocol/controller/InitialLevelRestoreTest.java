@@ -88,8 +88,11 @@ class InitialLevelRestoreTest extends TwoClusterTestCase {
     assertThat(EpochProofs.hasUnacceptedRestore(home.getState().cluster())).isTrue();
     assertThat(Completeness.mayLackWrites(home.getState().cluster(), home.getIndex("kept")))
         .isTrue();
+    home.update(transaction -> assertThat(Completeness.isMergeOutstanding(transaction)).isTrue());
     home.execute(Command.newBuilder().setAcceptLoss(true));
     assertThat(EpochProofs.hasUnacceptedRestore(home.getState().cluster())).isFalse();
+    // The failover agent then marks the cluster complete.
+    home.update(transaction -> assertThat(Completeness.isMergeOutstanding(transaction)).isFalse());
   }
 
   @Test

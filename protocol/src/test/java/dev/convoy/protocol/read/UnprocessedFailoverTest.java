@@ -27,6 +27,24 @@ class UnprocessedFailoverTest {
   }
 
   @Test
+  void newEpochThatChangesAnIndexVoidsFreshnessOfEveryIndex() {
+    MetadataDelta.Builder delta =
+        createDelta(processed).addIndices(index.setMayHaveDuplicates(true));
+    delta.getClusterBuilder().setEpoch(2);
+    ClusterState newest = processed.apply(delta.build());
+
+    assertThat(isFailoverUnprocessed(processed, newest, INDEX_UUID)).isTrue();
+    assertThat(isFailoverUnprocessed(processed, newest, INDEX_UUID + 1)).isTrue();
+  }
+
+  @Test
+  void changeWithoutAnIndexKeepsFreshness() {
+    ClusterState newest = processed.apply(createDelta(processed).build());
+
+    assertThat(isFailoverUnprocessed(processed, newest, INDEX_UUID)).isFalse();
+  }
+
+  @Test
   void recoveredTailVoidsFreshnessOfItsIndexOnly() {
     index.setIncomplete(false);
     ClusterState newest = applyIndex(processed);

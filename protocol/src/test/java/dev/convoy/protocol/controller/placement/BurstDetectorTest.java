@@ -143,10 +143,11 @@ class BurstDetectorTest {
     assertThat(countIndices()).isEqualTo(indexCount);
   }
 
-  @Test
-  void backlogThatNoSplitCuresCausesFewRollovers() {
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 7_000})
+  void backlogThatNoSplitCuresCausesFewRollovers(int maxRate) {
     createSettledFleet(200);
-    getMaxRate = _ -> 7_000;
+    getMaxRate = _ -> maxRate;
 
     runSeconds(300);
 

@@ -127,7 +127,7 @@ class NoisyFleetTest {
     runSeconds(240);
 
     assertThat(replicaCount).isPositive();
-    assertThat(countSearchReplicas()).isLessThanOrEqualTo(replicaCount * 11 / 10);
+    assertThat(countSearchReplicas()).isLessThan(100).isLessThanOrEqualTo(replicaCount * 11 / 10);
   }
 
   private int countIndices() {

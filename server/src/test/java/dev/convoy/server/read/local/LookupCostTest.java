@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /**
  * Counts the work of a lookup over idle generations on three different replica sets. Generation
@@ -42,6 +44,8 @@ class LookupCostTest {
   private static final String LOOKUP = "{'query':{'ids':{'values':['d7']}}}";
   private static final String RECENT_SEARCH =
       "{'sort':'value','query':{'range':{'@timestamp':{'gte':300000}}}}";
+  private static final List<String> PREFERENCES =
+      List.of("", "_local", "session-1", "_only_nodes:a,c");
   private static final List<List<String>> REPLICA_SETS =
       List.of(List.of("a", "b"), List.of("b", "c"), List.of("a", "c"));
 
@@ -85,11 +89,15 @@ class LookupCostTest {
     IOUtils.close(cluster.termDirectories.values());
   }
 
+  @ParameterizedTest
+  @FieldSource("PREFERENCES")
+  void differentReplicaSetsCostNothingPerShard(String preference) {
+    assertLookupCostIsConstant("preference=" + preference, 0);
+  }
+
   @Test
-  void differentReplicaSetsCostNothingPerShard() {
-    for (String preference : List.of("", "_local", "session-1", "_only_nodes:a,c")) {
-      assertLookupCostIsConstant("preference=" + preference, 0);
-    }
+  void changeOfThePreferenceCostsNothingPerShard() {
+    PREFERENCES.forEach(preference -> assertLookupCostIsConstant("preference=" + preference, 0));
   }
 
   @Test
@@ -272,25 +280,31 @@ class LookupCostTest {
     assertThat(search("size=6", RECENT_SEARCH).status()).isEqualTo(400);
   }
 
-  /** A busy machine adds hedges and restarts, so the bounds are per request. */
+  /**
+   * A busy machine adds hedges and restarts, so the bounds are per request. The loser of a hedge
+   * can run after the response, so the counts cover all lookups of the test, and each is read
+   * before the counts that bound it.
+   */
   private void assertLookupCostIsConstant(String parameters, int individualCount) {
-    resetCounts();
+    long initialOpenedCount = countSinceReset(Counter.OPENED_SHARDS);
+    long initialCheckedCount = countSinceReset(Counter.CHECKED_SHARDS);
     Response response = search(parameters, LOOKUP);
 
     assertThat(response.listHitIds()).containsExactly("d7");
     assertThat(response.body().at("/_shards/successful").asInt()).isEqualTo(GENERATION_COUNT);
+    long openedCount = countSinceReset(Counter.OPENED_SHARDS);
+    long checkedCount = countSinceReset(Counter.CHECKED_SHARDS);
+    long routedCount = countSinceReset(Counter.ROUTED_SHARDS);
     long dispatchCount =
         countSinceReset(Counter.ATTEMPTS)
             + countSinceReset(Counter.HEDGES)
             + countSinceReset(Counter.FAILOVERS);
+    long readCount = dispatchCount + countSinceReset(Counter.RESTARTS);
     // Each read has at most the write index, the individual shards and the shard with the hit.
-    assertThat(countSinceReset(Counter.ROUTED_SHARDS))
-        .isLessThanOrEqualTo((1 + individualCount) * dispatchCount);
-    // A hedged read of the previous search may still run after the reset.
-    long readCount = dispatchCount + countSinceReset(Counter.RESTARTS) + 1;
+    assertThat(routedCount).isLessThanOrEqualTo((1 + individualCount) * dispatchCount);
     long maxShardCount = (2 + individualCount) * readCount;
-    assertThat(countSinceReset(Counter.CHECKED_SHARDS)).isBetween(2L, maxShardCount);
-    assertThat(countSinceReset(Counter.OPENED_SHARDS)).isBetween(2L, maxShardCount);
+    assertThat(checkedCount).isBetween(initialCheckedCount + 2, maxShardCount);
+    assertThat(openedCount).isBetween(initialOpenedCount + 2, maxShardCount);
   }
 
   private void freezeGeneration(long uuid, long timestampMillis) {
