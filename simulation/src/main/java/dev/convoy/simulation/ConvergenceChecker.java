@@ -77,6 +77,10 @@ record ConvergenceChecker(World world) {
           return difference;
         }
       }
+      Optional<String> snapshotDifference = findDegradedSnapshotShard(region);
+      if (snapshotDifference.isPresent()) {
+        return snapshotDifference;
+      }
     }
     return Optional.empty();
   }
@@ -175,6 +179,30 @@ record ConvergenceChecker(World world) {
     return Optional.empty();
   }
 
+  /** Returns a shard of a local snapshot that has fewer equal copies than its setting requires. */
+  private static Optional<String> findDegradedSnapshotShard(Region region) {
+    ClusterState state = region.getState();
+    return state.shards().keySet().stream()
+        .filter(shardId -> belongsToSnapshot(state, shardId) && !hasEqualVoters(region, shardId))
+        .findFirst()
+        .map(shardId -> "a local snapshot lacks a copy of " + region + "/" + shardId);
+  }
+
+  private static boolean hasEqualVoters(Region region, ShardId shardId) {
+    ClusterState state = region.getState();
+    ShardPlacement placement = Objects.requireNonNull(state.shards().get(shardId));
+    IndexInfo index = Objects.requireNonNull(state.indices().get(shardId.indexUuid()));
+    List<History> contents =
+        placement.getVotersList().stream()
+            .flatMap(node -> Stream.ofNullable(region.findCopy(node, shardId)))
+            .filter(copy -> copy.node.isReliable(copy))
+            .map(SimulatedCopy::getApplied)
+            .toList();
+    return contents.size()
+            == Math.min(region.machines.size(), VoterCounts.getExpectedCount(state, index))
+        && contents.stream().distinct().count() == 1;
+  }
+
   private Optional<SimulatedCopy> findLeaderPrimary(ShardId shardId) {
     Region leader = world.findLeader();
     return Optional.ofNullable(leader.getState().shards().get(shardId))
@@ -198,11 +226,13 @@ record ConvergenceChecker(World world) {
   /** The copies of a local snapshot belong to one region. */
   private static List<ShardId> listSharedShards(ClusterState state) {
     return state.shards().keySet().stream()
-        .filter(
-            shardId ->
-                !DeletedSnapshot.hasCopies(state, shardId.indexUuid())
-                    || !DeletedSnapshot.needsCopies(state, shardId.indexUuid()))
+        .filter(shardId -> !belongsToSnapshot(state, shardId))
         .toList();
+  }
+
+  private static boolean belongsToSnapshot(ClusterState state, ShardId shardId) {
+    return DeletedSnapshot.hasCopies(state, shardId.indexUuid())
+        && DeletedSnapshot.needsCopies(state, shardId.indexUuid());
   }
 
   private static boolean isWriteIndex(ClusterState state, long uuid) {

@@ -285,8 +285,14 @@ final class DocumentChecker {
           () ->
               "id %s has a conflict entry, although versions order its puts: %s"
                   .formatted(id, writes));
-    } else if (!isVersioned && writes.stream().allMatch(isCovered)) {
-      checkConflicts(id, writes);
+    } else if (writes.stream().allMatch(isCovered)) {
+      // A merge can void a write with an external version, but no write after the last such one.
+      checkConflicts(
+          id,
+          writes.reversed().stream()
+              .takeWhile(write -> write.operation.externalVersion == null)
+              .toList()
+              .reversed());
     }
   }
 
