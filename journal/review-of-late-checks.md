@@ -35,6 +35,7 @@ With both changes, 400 default seeds from 166,001,000 passed, 600 of `--undelete
 The old test ran four lookups and reset the counters before each. On two overloaded cores, 360 repetitions exceeded the original bound 63 times, 21 of them with the same 5 checks for 2 reads as in CI.
 Every excess followed a lookup with a hedge, and the counts since the start of the cluster never exceeded the bound. The loser of a hedge is therefore the cause.
 Two losers can be late at once, so one extra read was not a bound either. Each preference now gets its own cluster, and the test with all four no longer resets the counters.
+The bound of the opened shards by the checked ones had also been dropped. It is back, with the opened shards read first.
 
 ## The slowest mutants
 
@@ -46,3 +47,8 @@ Two losers can be late at once, so one extra read was not a bound either. Each p
 
 The scripts violate the same invariants as the seeds did. Half of the 18 mutants moved from `LeadershipMutationTest` to `CompletenessMutationTest`, so that they run as two jobs.
 From CI's times for the other 15, each job should take 200 to 300 s, where the one took 1,014 s.
+
+## The quick subset
+
+From a fresh clone on two cores, beside a load average of 80 to 200, `bin/test` passed in 16:29, with 25 CPU minutes. `NoisyFleetTest` took 196 s, `DifferentialSearchTest` 105 s and `BurstDetectorTest` 62 s.
+They now run only with `--all` or by name.

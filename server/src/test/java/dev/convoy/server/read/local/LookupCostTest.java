@@ -302,9 +302,8 @@ class LookupCostTest {
     long readCount = dispatchCount + countSinceReset(Counter.RESTARTS);
     // Each read has at most the write index, the individual shards and the shard with the hit.
     assertThat(routedCount).isLessThanOrEqualTo((1 + individualCount) * dispatchCount);
-    long maxShardCount = (2 + individualCount) * readCount;
-    assertThat(checkedCount).isBetween(initialCheckedCount + 2, maxShardCount);
-    assertThat(openedCount).isBetween(initialOpenedCount + 2, maxShardCount);
+    assertThat(checkedCount).isBetween(initialCheckedCount + 2, (2 + individualCount) * readCount);
+    assertThat(openedCount).isBetween(initialOpenedCount + 2, checkedCount);
   }
 
   private void freezeGeneration(long uuid, long timestampMillis) {
