@@ -51,4 +51,4 @@ From CI's times for the other 15, each job should take 200 to 300 s, where the o
 ## The quick subset
 
 From a fresh clone on two cores, beside a load average of 80 to 200, `bin/test` passed in 16:29, with 25 CPU minutes. `NoisyFleetTest` took 196 s, `DifferentialSearchTest` 105 s and `BurstDetectorTest` 62 s.
-They now run only with `--all` or by name.
+They now run only with `--all` or by name. A second fresh clone then passed in 13:41, with 19 CPU minutes, beside a load average of 100 to 150.
