@@ -265,7 +265,7 @@ final class BenchmarkRun {
           && laterCount > 0
           && (laterCount - 1) % options.sealInterval == 0) {
         streams.waitUntilGreen();
-        activeStreams.sealPreloadedStreams();
+        activeStreams.sealPreloadedStreams(/* isLastRound= */ laterCount == 1);
         sealedEventCount = writes.getAcknowledgedEventCount();
         System.err.println("Sealed " + (generation + 1) + " generations");
       }

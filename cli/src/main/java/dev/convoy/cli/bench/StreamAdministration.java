@@ -79,9 +79,16 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
         topology.regions().subList(writeRegions.size(), topology.regions().size()), "/_forcemerge");
   }
 
-  /** Retries, so that one silent node among hundreds does not discard a long preload. */
-  void sealPreloadedStreams() {
-    retryUntilTimeout(this::sealStreams, SEAL_RETRY_TIMEOUT, SEAL_RETRY_INTERVAL, System.err);
+  /**
+   * Retries, so that one silent node among hundreds does not discard a long preload. Followers seal
+   * by themselves, so only the last round waits for the slowest of their nodes.
+   */
+  void sealPreloadedStreams(boolean isLastRound) {
+    Runnable request =
+        isLastRound
+            ? this::sealStreams
+            : () -> postToRegions(topology.getWriteRegions(), "/_forcemerge");
+    retryUntilTimeout(request, SEAL_RETRY_TIMEOUT, SEAL_RETRY_INTERVAL, System.err);
   }
 
   /**
