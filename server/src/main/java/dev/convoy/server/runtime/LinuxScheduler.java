@@ -30,7 +30,7 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
   private static final Map<Priority, Integer> NICE_VALUES =
-      Map.of(Priority.HIGH, -10, Priority.SECONDARY, 5, Priority.LOW, 10);
+      Map.of(Priority.HIGH, -10, Priority.CRITICAL, -5, Priority.SECONDARY, 5, Priority.LOW, 10);
 
   /**
    * From Linux 6.12, a thread that wakes preempts one with a longer slice. Earlier ones ignore it.
@@ -128,7 +128,10 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
       attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
       attributes.set(JAVA_INT, POLICY_OFFSET, priority == Priority.IDLE ? SCHED_IDLE : SCHED_OTHER);
       attributes.set(JAVA_INT, NICE_OFFSET, NICE_VALUES.getOrDefault(priority, 0));
-      attributes.set(JAVA_LONG, SLICE_OFFSET, priority == Priority.URGENT ? SHORT_SLICE_NANOS : 0);
+      attributes.set(
+          JAVA_LONG,
+          SLICE_OFFSET,
+          priority == Priority.URGENT || priority == Priority.CRITICAL ? SHORT_SLICE_NANOS : 0);
       return (long) invoker.invokeExact(systemCall, (long) threadId, attributes, 0L) == 0;
     } catch (Throwable failure) {
       throw new IllegalStateException("sched_setattr failed for thread " + threadId, failure);

@@ -61,8 +61,14 @@ final class ThreadPriorities {
 
   // Linux keeps 15 characters of a name.
   private static final Pattern URGENT_NAMES =
-      Pattern.compile(
-          "http|transport|replication|wal-write|shard-worker|id-check|request-worker|thread-priority");
+      Pattern.compile("http|transport-searc|shard-worker|id-check|request-worker|thread-priority");
+
+  /**
+   * Every record passes these single threads. As equals on a saturated node, each got a tenth of a
+   * core, and the node fell behind its leader.
+   */
+  private static final Pattern CRITICAL_NAMES = Pattern.compile("transport|replication|wal-write");
+
   private static final Pattern COLLECTOR_NAMES = Pattern.compile("ZWorker|ZDriver");
   private static final Pattern SECONDARY_NAMES =
       Pattern.compile("search-(\\d|slice)|ForkJoinPool-\\d");
@@ -101,6 +107,8 @@ final class ThreadPriorities {
   enum Priority {
     /** Nine times the weight of {@link #NORMAL}. */
     HIGH,
+    /** As {@link #URGENT}, with three times its weight. */
+    CRITICAL,
     /** As {@link #NORMAL}, but preempts other threads when it wakes. */
     URGENT,
     NORMAL,
@@ -325,6 +333,8 @@ final class ThreadPriorities {
       priority = Priority.SECONDARY;
     } else if (URGENT_NAMES.matcher(name).lookingAt()) {
       priority = Priority.URGENT;
+    } else if (CRITICAL_NAMES.matcher(name).lookingAt()) {
+      priority = Priority.CRITICAL;
     }
     scheduler.trySetPriority(threadId, priority);
   }

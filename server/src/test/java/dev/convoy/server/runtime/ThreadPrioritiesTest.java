@@ -48,11 +48,19 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
                 FLUSHER,
                 Priority.IDLE,
                 2,
-                Priority.URGENT,
+                Priority.CRITICAL,
                 3,
                 Priority.SECONDARY,
                 4,
                 Priority.NORMAL));
+  }
+
+  @Test
+  void searchesGetLessOfTheTransportsTimeThanRecords() {
+    names.putAll(Map.of(5, "transport-searc", 6, "transport-2-1"));
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
+
+    assertThat(assigned).containsEntry(5, Priority.URGENT).containsEntry(6, Priority.CRITICAL);
   }
 
   @Test
