@@ -25,11 +25,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -47,7 +44,6 @@ public final class NettyTransport implements Transport, Closeable {
   public static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
   static final String CLOSED_REASON = "the transport is closed";
-  private static final int MAX_QUEUED_HANDSHAKES = 10_000;
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final WriteBufferWaterMark RESPONSE_WATER_MARK =
       new WriteBufferWaterMark(8 << 20, 16 << 20);
@@ -58,19 +54,7 @@ public final class NettyTransport implements Transport, Closeable {
   final long tickOriginNanos = System.nanoTime();
 
   final ReconnectBackoff backoff = new ReconnectBackoff();
-
-  /**
-   * The key exchanges and signatures of many reconnecting peers would delay an I/O thread until its
-   * other connections time out and reconnect too. A full queue closes the new connection.
-   */
-  final ExecutorService handshakeWorker =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(MAX_QUEUED_HANDSHAKES),
-          Thread.ofPlatform().name("tls-transport").daemon().factory());
+  final HandshakeExecutor handshakeExecutor = new HandshakeExecutor();
 
   private final TransportSettings settings;
   private final EventLoopGroup eventLoops;
@@ -230,7 +214,7 @@ public final class NettyTransport implements Transport, Closeable {
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     searchEventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     metadataEventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
-    handshakeWorker.shutdown();
+    handshakeExecutor.close();
   }
 
   @Nullable TransportTls getTls() {
@@ -390,7 +374,7 @@ public final class NettyTransport implements Transport, Closeable {
               channel,
               tls == null
                   ? null
-                  : tls.serverContext().newHandler(channel.alloc(), handshakeWorker));
+                  : tls.serverContext().newHandler(channel.alloc(), handshakeExecutor));
     }
   }
 }

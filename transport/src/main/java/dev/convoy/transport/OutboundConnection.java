@@ -266,7 +266,7 @@ final class OutboundConnection extends Connection {
                         channel.alloc(),
                         target.getHostString(),
                         target.getPort(),
-                        transport.handshakeWorker));
+                        transport.handshakeExecutor));
       }
     };
   }
