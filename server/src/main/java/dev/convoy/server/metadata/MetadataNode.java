@@ -14,6 +14,7 @@ import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.MetadataFetchRequest;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.Promotion;
 import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.model.proto.SenderCluster;
@@ -318,6 +319,16 @@ public final class MetadataNode implements MetadataService, Closeable {
   /** Returns the transport address of the controller that this node takes for the Raft leader. */
   public String getControllerLeaderAddress() {
     return client.listAddresses().getFirst();
+  }
+
+  @Override
+  public @Nullable String findControllerLeaderName() {
+    String address = getControllerLeaderAddress();
+    return getState().nodes().values().stream()
+        .filter(node -> node.getTransportAddress().equals(address))
+        .map(NodeInfo::getName)
+        .findAny()
+        .orElse(null);
   }
 
   @Override

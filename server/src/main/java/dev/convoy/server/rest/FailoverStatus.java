@@ -86,10 +86,10 @@ public record FailoverStatus(MetadataNode metadata) {
             .put("epoch", Epochs.getNumber(cluster.getEpoch()));
     status.setAll(describeWritability());
     status.put("cluster", cluster.getName());
-    String controllerAddress = metadata.getControllerLeaderAddress();
-    state.nodes().values().stream()
-        .filter(node -> node.getTransportAddress().equals(controllerAddress))
-        .forEach(node -> status.put("controller", node.getName()));
+    String controllerName = metadata.findControllerLeaderName();
+    if (controllerName != null) {
+      status.put("controller", controllerName);
+    }
     cluster.getFailover().getGroupList().forEach(status.putArray("group")::add);
     status.put(
         "automatic_failover",

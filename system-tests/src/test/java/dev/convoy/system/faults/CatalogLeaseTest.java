@@ -1,5 +1,6 @@
 package dev.convoy.system.faults;
 
+import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -75,10 +76,7 @@ class CatalogLeaseTest extends FaultScenario {
   void nodeWithoutControllersAnswersOnlyReadsThatAllowIncompleteResults() {
     leader.put("/orders/_doc/1?refresh", Map.of());
     cluster.waitUntilGreen("home");
-    IntStream.range(0, 3)
-        .mapToObj(number -> "home-" + number)
-        .filter(node -> !node.equals(otherNode))
-        .forEach(control::kill);
+    killNodesExcept(otherNode);
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> other.send("GET", "/orders/_count", null).status() == 503);
@@ -91,6 +89,44 @@ class CatalogLeaseTest extends FaultScenario {
     for (String query : List.of("", "?allow_incomplete=true&max_staleness=1h")) {
       assertThat(other.send("GET", "/orders/_search" + query, null).status()).isEqualTo(503);
     }
+  }
+
+  @Test
+  void catTablesShowTheRaftLeaderOnlyWhileItGrantsLeases() {
+    waitUntilAsserted(
+        () -> {
+          String controller = other.get("/_cluster/controllers").path("leader").asString();
+          assertThat(listCatRows("nodes?h=name,node.role,node.roles,cluster_manager"))
+              .hasSize(3)
+              .allMatch(row -> row.contains(" dm cluster_manager,data "))
+              .filteredOn(row -> row.endsWith("*"))
+              .containsExactly(controller + " dm cluster_manager,data *");
+          assertThat(listCatRows("health?h=discovered_cluster_manager")).containsExactly("true");
+        });
+
+    killNodesExcept(otherNode);
+
+    waitUntilAsserted(
+        () ->
+            assertThat(listCatRows("health?h=discovered_cluster_manager"))
+                .containsExactly("false"));
+    assertThat(listCatRows("nodes?h=cluster_manager")).containsExactly("-", "-", "-");
+  }
+
+  private List<String> listCatRows(String tableAndQuery) {
+    return other
+        .send("GET", "/_cat/" + tableAndQuery, null)
+        .body()
+        .lines()
+        .map(String::strip)
+        .toList();
+  }
+
+  private void killNodesExcept(String survivor) {
+    IntStream.range(0, 3)
+        .mapToObj(number -> "home-" + number)
+        .filter(node -> !node.equals(survivor))
+        .forEach(control::kill);
   }
 
   @Test

@@ -87,15 +87,14 @@ final class CatEndpoints {
         "/_cat/recovery|/_cat/recovery/{target}",
         (_, indices) ->
             nodes.collectReports().thenApply(reports -> listRecoveries(indices, reports)));
-    addTable(
-        router, "/_cat/nodes", (_, _) -> nodes.collectReports().thenApply(CatEndpoints::listNodes));
+    addTable(router, "/_cat/nodes", (_, _) -> nodes.collectReports().thenApply(this::listNodes));
     addTable(
         router,
         "/_cat/health",
         (state, indices) ->
             health
                 .addNodeProblems(health.assessIndices(state, indices))
-                .thenApply(CatEndpoints::listHealth));
+                .thenApply(this::listHealth));
   }
 
   private void addTable(
@@ -318,7 +317,7 @@ final class CatEndpoints {
     return table;
   }
 
-  private static CatTable listNodes(List<NodeReport> reports) {
+  private CatTable listNodes(List<NodeReport> reports) {
     var table =
         new CatTable(
             "ip",
@@ -340,6 +339,7 @@ final class CatEndpoints {
             "uptime",
             "version",
             "feature_level");
+    String leaderName = metadata.hasCatalogLease() ? metadata.findControllerLeaderName() : null;
     for (NodeReport report : reports) {
       NodeInfo node = report.node();
       NodeStatistics statistics = report.statistics();
@@ -353,9 +353,9 @@ final class CatEndpoints {
           NO_VALUE,
           NO_VALUE,
           NO_VALUE,
-          node.getHoldsData() ? "d" : NO_VALUE,
-          node.getHoldsData() ? "data" : NO_VALUE,
-          NO_VALUE,
+          formatRoles(node, "d", "m", "dm"),
+          formatRoles(node, "data", "cluster_manager", "cluster_manager,data"),
+          node.getName().equals(leaderName) ? "*" : NO_VALUE,
           node.getName(),
           node.getZone(),
           answered ? liveState : "down",
@@ -369,7 +369,15 @@ final class CatEndpoints {
     return table;
   }
 
-  private static CatTable listHealth(Assessment assessment) {
+  private static String formatRoles(
+      NodeInfo node, String dataRole, String controllerRole, String bothRoles) {
+    if (node.getRunsController()) {
+      return node.getHoldsData() ? bothRoles : controllerRole;
+    }
+    return node.getHoldsData() ? dataRole : NO_VALUE;
+  }
+
+  private CatTable listHealth(Assessment assessment) {
     var table =
         new CatTable(
             "epoch",
@@ -397,7 +405,7 @@ final class CatEndpoints {
         total.status(),
         assessment.countNodes(false),
         assessment.countNodes(true),
-        NO_VALUE,
+        metadata.hasCatalogLease(),
         total.active(),
         total.activePrimaries(),
         NO_VALUE,

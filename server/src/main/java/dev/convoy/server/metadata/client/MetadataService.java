@@ -81,6 +81,15 @@ public interface MetadataService {
   /** See {@link NodeLeaseTracker#hasCatalogLease}. */
   boolean hasCatalogLease();
 
+  /**
+   * Returns the name of the controller that this node takes for the Raft leader, or null if that
+   * controller has not registered. Only a {@linkplain #hasCatalogLease catalog lease} shows that a
+   * Raft leader exists.
+   */
+  default @Nullable String findControllerLeaderName() {
+    return null;
+  }
+
   /** See {@link NodeLeaseTracker#hasLostControllers}. */
   default boolean hasLostControllers() {
     return false;
