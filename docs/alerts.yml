@@ -1,4 +1,4 @@
-# Example Prometheus alert rules. Scrape GET /metrics on every node.
+# Example Prometheus alert rules. Scrape GET /metrics on every node, in a job called convoy.
 groups:
   - name: convoy
     rules:
@@ -12,6 +12,15 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} nodes are down. See GET /_cat/nodes."}
+      - alert: ConvoyScrapeFailing
+        expr: up{job="convoy"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} serves no metrics. If its region is down, see GET /_regions."}
+      - alert: ConvoySnapshotOld
+        expr: min(convoy_snapshot_age_seconds) > 26 * 3600
+        labels: {severity: warning}
+        annotations: {summary: No cluster has taken a snapshot for 26 hours. See GET /_slm/policy.}
       - alert: ConvoyCopyLagging
         expr: convoy_max_staleness_seconds > 10
         for: 2m
