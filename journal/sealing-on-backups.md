@@ -28,7 +28,8 @@ then seals by itself. The balancer of rolled-over primaries now leaves large uns
 
 The price is an election per generation, and building the columns that the backup has [omitted](omitted-columns.md).
 
-The simulator's loads are too low for the controller to accept. With a controller that accepted every offer, 300 seeds each of the default mode and of `--freeze` passed, with 1,627 handovers. On two regions of real processes,
+Random seeds seldom get an offer accepted, because they force most compactions and keep every node equally busy: 120 seeds of `--freeze` had 10 handovers. `ScriptedSealingTest` therefore
+crashes either node, or fails the region over, during one. With a controller that accepted every offer, 300 seeds each of the default mode and of `--freeze` passed, with 1,627 handovers. On two regions of real processes,
 a backup sealed a generation of 201,000 events, the follower's file equalled it, and no answer was wrong. The gain in latency has not been measured.
 
 ## The fixed cost of a generation

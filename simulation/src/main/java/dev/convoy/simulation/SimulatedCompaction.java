@@ -1,5 +1,6 @@
 package dev.convoy.simulation;
 
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.protocol.compaction.CompactionPlanner;
 import dev.convoy.protocol.compaction.CompactionStep;
@@ -31,7 +32,10 @@ final class SimulatedCompaction {
       var view =
           new CompactionPlanner.Copy(
               copy.shardId, contents.getCompactionStatus(), contents.getLineage(), () -> demand);
-      long forcedEnd = node.world.scheduler.sampleBoolean(0.03) ? copy.getAppliedEnd() : 0;
+      long forcedEnd =
+          node.world.forcesCompactions && node.world.scheduler.sampleBoolean(0.03)
+              ? copy.getAppliedEnd()
+              : 0;
       runStep(planner.selectStep(node.getState(), node.machine.host.name, view, forcedEnd));
     }
   }
@@ -41,8 +45,7 @@ final class SimulatedCompaction {
       case CompactionStep.Sleep _, CompactionStep.Wait _ -> {}
       case CompactionStep.RecordGarbage _ ->
           submitCommand(StoreCommand.newBuilder().setRecordGarbage(true));
-      case CompactionStep.OfferSealing _ ->
-          submitCommand(StoreCommand.newBuilder().setOfferSealing(copy.getPlacement().getTerm()));
+      case CompactionStep.OfferSealing _ -> offerSealing();
       case CompactionStep.LogReset _ -> logReset();
       case CompactionStep.Upload _ -> uploadCommit();
       case CompactionStep.Compact(long end) -> {
@@ -64,6 +67,22 @@ final class SimulatedCompaction {
                   .setExpectedDiscardedGeneration(discardedGeneration));
       case CompactionStep.Install _ -> installSealedFiles();
     }
+  }
+
+  private void offerSealing() {
+    ShardPlacement before = copy.getPlacement();
+    isRunning = true;
+    store.submitCommand(
+        node.machine,
+        StoreCommand.newBuilder().setOfferSealing(before.getTerm()),
+        result -> {
+          isRunning = false;
+          if (before.getPreferredPrimary().isEmpty()
+              && !result.orElse(before).getPreferredPrimary().isEmpty()) {
+            node.world.countEvent("sealing handovers");
+            node.world.sealingHandovers.add(result.orElseThrow());
+          }
+        });
   }
 
   /** No reset is logged once the writes have ended, so that the copies can become equal. */

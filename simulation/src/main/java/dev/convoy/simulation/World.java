@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -46,6 +47,12 @@ final class World {
 
   /** How often each notable event occurred, which shows what a set of seeds covers. */
   final Map<String, Long> counters = new TreeMap<>();
+
+  /** A forced compaction is never offered to a backup. */
+  boolean forcesCompactions = true;
+
+  /** The placements that primaries have received in answer to an accepted offer of sealing. */
+  final List<ShardPlacement> sealingHandovers = new ArrayList<>();
 
   /** What the operator does after an unfollowed index has made a promotion fail. */
   Consumer<ControllerProcess> refusedPromotionHandler = _ -> {};
