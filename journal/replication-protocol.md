@@ -105,7 +105,8 @@ per term and boot. A restart ends the term unless the shard is frozen.
 ```
 
 An active primary takes client writes in the leader cluster, and pulls from the leader's primary in a follower cluster. A
-primary resigns when its copy fails, or when its upstream changes during a rebuild.
+primary resigns when its copy fails, or when its upstream changes or begins an incarnation during a rebuild. A follower's primary also resigns if a failed rebuild
+has left a stored commit beyond its log, or if an index is unfrozen after it has sent its confirmation.
 
 The protocol runs on the thread `replication`, which never blocks. `ProtocolAccess` throws if another thread touches its state.
 

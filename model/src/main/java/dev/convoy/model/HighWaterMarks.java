@@ -1,5 +1,6 @@
 package dev.convoy.model;
 
+import dev.convoy.model.proto.StoredCommit;
 import java.util.Map;
 import java.util.Set;
 import org.pcollections.TreePMap;
@@ -19,6 +20,11 @@ public final class HighWaterMarks {
 
   public static HighWaterMarks parse(byte[] bytes) {
     return readFrom(new ByteReader(bytes));
+  }
+
+  /** A commit of the first release records no marks. */
+  public static HighWaterMarks fromCommit(StoredCommit commit) {
+    return commit.hasMarks() ? parse(commit.getMarks().toByteArray()) : EMPTY;
   }
 
   public static HighWaterMarks readFrom(ByteReader input) {

@@ -72,6 +72,12 @@ final class SimulatedMergeHost implements MergeHost {
   }
 
   @Override
+  public long getImportIncarnation(ShardId shardId) {
+    SimulatedCopy copy = node.copies.get(shardId);
+    return copy == null ? 0 : copy.getStatus().getImportIncarnation();
+  }
+
+  @Override
   public long getFollowerEnd(ShardId shardId) {
     return requireNonNull(node.copies.get(shardId)).getStatus().getFollowerEnd();
   }

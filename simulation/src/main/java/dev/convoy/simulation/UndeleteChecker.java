@@ -11,7 +11,6 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
-import dev.convoy.protocol.store.UploadPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -166,7 +165,7 @@ final class UndeleteChecker {
     for (DetachedIndex detached : snapshot.indices()) {
       for (int shard = 0; shard < detached.getShardsCount(); shard++) {
         var shardId = new ShardId(detached.getIndex().getUuid(), shard);
-        HighWaterMarks marks = UploadPlan.parseMarks(detached.getShards(shard).getCommit());
+        HighWaterMarks marks = HighWaterMarks.fromCommit(detached.getShards(shard).getCommit());
         // Only the tail of an earlier leader that deleted the index too may be missing.
         long voidedEpoch =
             findLastDeletionEpoch(

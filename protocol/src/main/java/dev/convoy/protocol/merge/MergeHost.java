@@ -32,6 +32,9 @@ public interface MergeHost {
   /** Returns the end up to which another cluster has committed this node's primary's log. */
   long getFollowerEnd(ShardId shardId);
 
+  /** Returns the leader's incarnation from which this node's copy is importing a commit, or 0. */
+  long getImportIncarnation(ShardId shardId);
+
   /**
    * Runs {@code step} on the primary, possibly several times, and logs what the last run planned.
    * Continues with that run's result once the primary has applied its whole log up to there.

@@ -16,8 +16,10 @@ import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
+import dev.convoy.protocol.controller.following.ImportedCommits;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.RoleChanges;
 import java.io.IOException;
@@ -52,13 +54,15 @@ public final class TailExport {
 
   /** Throws a 503 unless this node's copy holds every write that its cluster can acknowledge. */
   public static TailResponse answerRequest(MergeHost host, TailRequest request) throws IOException {
+    ShardId shardId = ShardId.fromKey(request.getKey());
+    // An import that has ended by now has left its commit in the state.
+    checkImportIncarnation(host.getImportIncarnation(shardId), request);
     ClusterState state = host.getState();
     if (state.cluster().getEpoch() != request.getEpoch()
         || RoleChanges.isPending(state.cluster())) {
       throw ConvoyException.shardUnavailable(
           "the holder has not finished entering epoch " + request.getEpoch());
     }
-    ShardId shardId = ShardId.fromKey(request.getKey());
     ShardPlacement shard =
         state.shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance());
     IndexInfo index =
@@ -66,11 +70,31 @@ public final class TailExport {
     var export =
         new TailExport(
             host.openPrimary(shardId, shard.getTerm()), request, SeparateDeletes.fromIndex(index));
+    export.checkImportIsInstalled(shard.getCommit());
     export.response.setImportedEpoch(shard.getImportedEpoch());
     // The leader may have listed this shard as a tail source just before the unfollow.
     boolean isUnfollowed =
         index.getWasLocal() && !index.hasFollow() && !Leadership.isLeader(state.cluster());
     return export.readTail(request.getForkOnly() || isUnfollowed);
+  }
+
+  /** The holder cancels such an import once it has mirrored the requester's catalog. */
+  private static void checkImportIncarnation(long importIncarnation, TailRequest request) {
+    if (importIncarnation != 0
+        && request.getIncarnation() != 0
+        && importIncarnation != request.getIncarnation()) {
+      throw ConvoyException.shardUnavailable(
+          "the holder is importing a commit of the former incarnation " + importIncarnation);
+    }
+  }
+
+  /** An import that is installed after the answer would be a tail that no leader requests. */
+  private void checkImportIsInstalled(StoredCommit commit) throws IOException {
+    if (ImportedCommits.awaitsInstall(commit, contents.getLineage().getEnd(), request.getEpoch())
+        && !requester.getMarks().covers(HighWaterMarks.fromCommit(commit))) {
+      throw ConvoyException.shardUnavailable(
+          "the holder has not installed its imported commit with end " + commit.getEnd());
+    }
   }
 
   private TailResponse readTail(boolean isForkOnly) throws IOException {

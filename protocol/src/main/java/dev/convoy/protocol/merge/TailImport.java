@@ -71,6 +71,7 @@ final class TailImport {
     request
         .setKey(task.sourceShardId().toKey())
         .setEpoch(task.epoch())
+        .setIncarnation(state.cluster().getIncarnation())
         .setLineage(ByteString.copyFrom(known.toBytes()))
         .setMode(selectMode())
         .setIsBackingIndex(!task.getIndex(state).getStream().isEmpty());

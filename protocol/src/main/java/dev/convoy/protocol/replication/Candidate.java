@@ -148,7 +148,7 @@ final class Candidate implements CopyRole {
       return true;
     }
     return placement.getTailSourcesCount() > 0
-        && readMarks(placement.getCommit()).getEnds().keySet().stream()
+        && HighWaterMarks.fromCommit(placement.getCommit()).getEnds().keySet().stream()
             .noneMatch(branch -> branch.epoch() == node.state.cluster().getEpoch());
   }
 
@@ -252,13 +252,6 @@ final class Candidate implements CopyRole {
             && commit.getEnd() > 0
             && commit.getManifestKey().isEmpty();
     return isBeingFilled || Election.isNewShard(copy.getPlacement(), copy.getIndex());
-  }
-
-  /** The first release records none. */
-  private static HighWaterMarks readMarks(StoredCommit commit) {
-    return commit.hasMarks()
-        ? HighWaterMarks.parse(commit.getMarks().toByteArray())
-        : HighWaterMarks.EMPTY;
   }
 
   private boolean isAlive(String nodeName) {

@@ -20,6 +20,7 @@ public final class CopyStatus {
   private volatile boolean activePrimary;
   private volatile @Nullable UpstreamMatch upstreamMatch;
   private volatile long followerEnd;
+  private volatile long importIncarnation;
 
   // The last term in which this copy became the active primary, and its log end at that time.
   private long activatedTerm;
@@ -108,6 +109,15 @@ public final class CopyStatus {
 
   synchronized void raiseFollowerEnd(long end) {
     followerEnd = Math.max(followerEnd, end);
+  }
+
+  /** Returns the leader's incarnation from which this primary is importing a commit, or 0. */
+  public long getImportIncarnation() {
+    return importIncarnation;
+  }
+
+  void setImportIncarnation(long incarnation) {
+    importIncarnation = incarnation;
   }
 
   public long getKnownCommittedEnd() {

@@ -34,6 +34,10 @@ final class Rebuild {
   private final @Nullable RebuildRequest request;
 
   private final long startAtNanos;
+
+  /** The leader's incarnation at the request. A later one may lack what this rebuild imports. */
+  private final long leaderIncarnation;
+
   private Phase phase = Phase.DELAYED;
 
   private enum Phase {
@@ -51,6 +55,7 @@ final class Rebuild {
     this.host = node.host.createRebuildHost(copy.shardId);
     this.request = request;
     this.startAtNanos = startAtNanos;
+    leaderIncarnation = getLeaderIncarnation();
   }
 
   void startIfDue() {
@@ -85,7 +90,8 @@ final class Rebuild {
   boolean isFromFormerUpstream() {
     String remoteCluster = request == null ? null : request.remoteCluster();
     return remoteCluster != null
-        && !remoteCluster.equals(copy.getIndex().getFollow().getRemoteCluster());
+        && !(remoteCluster.equals(copy.getIndex().getFollow().getRemoteCluster())
+            && leaderIncarnation == getLeaderIncarnation());
   }
 
   boolean isInstalling() {
@@ -142,6 +148,7 @@ final class Rebuild {
               if (isStored) {
                 download.run();
               } else {
+                copy.status.setImportIncarnation(leaderIncarnation);
                 readRequiredMarks(
                     marks ->
                         host.importCommit(
@@ -277,8 +284,13 @@ final class Rebuild {
             }));
   }
 
+  private long getLeaderIncarnation() {
+    return node.state.cluster().getCatalog().getLatestBranch().getIncarnation();
+  }
+
   private void end() {
     phase = Phase.ENDED;
+    copy.status.setImportIncarnation(0);
     host.close();
   }
 

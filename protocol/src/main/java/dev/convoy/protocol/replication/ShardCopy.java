@@ -7,6 +7,7 @@ import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.controller.following.ImportedCommits;
 import dev.convoy.protocol.replication.log.LogSummary;
 import dev.convoy.protocol.replication.log.Quorum;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
@@ -216,12 +217,8 @@ final class ShardCopy {
     } else if (role instanceof CopyRole.Passive passive && passive != getPassiveRole()) {
       setRole(getPassiveRole(), false);
       intake.onRoleAssigned(false);
-    } else if (isElected() && intake.isRebuildingFromFormerUpstream()) {
-      // The import may still record a stored commit. A new term fences that report.
-      intake.cancelRebuild();
-      resign("the upstream changed during a rebuild", null);
-    } else if (isElected() && freeze.hasObsoleteConfirmation()) {
-      resign("the index was unfrozen during its confirmation", null);
+    } else {
+      resignIfTermIsObsolete();
     }
     reconcileRole();
   }
@@ -322,6 +319,9 @@ final class ShardCopy {
       host.onCommitStalled(log.getCommitDelay());
     }
 
+    if (maintenance || intake.isRebuilding()) {
+      resignIfTermIsObsolete();
+    }
     if (role instanceof Primary primary) {
       primary.advanceHandover(maintenance);
     }
@@ -481,6 +481,25 @@ final class ShardCopy {
             && next.getRepairTerm() != next.getTerm()
         ? resigned.findRetainedHistory()
         : null;
+  }
+
+  private void resignIfTermIsObsolete() {
+    if (!isElected()) {
+      return;
+    }
+    if (intake.isRebuildingFromFormerUpstream()) {
+      // The import may still record a stored commit. A new term fences that report.
+      resign("the upstream changed during a rebuild", null);
+      intake.cancelRebuild();
+    } else if (freeze.hasObsoleteConfirmation()) {
+      resign("the index was unfrozen during its confirmation", null);
+    } else if (!intake.isRebuilding()
+        && getIndex().hasFollow()
+        && ImportedCommits.awaitsInstall(
+            placement.getCommit(), log.getEnd(), node.state.cluster().getEpoch())) {
+      // The next election installs or discards that commit.
+      resign("a failed rebuild has left a stored commit beyond the log", null);
+    }
   }
 
   private void resign(String reason, @Nullable TermHistory retainedHistory) {

@@ -70,19 +70,13 @@ public final class UploadPlan {
    * would be rebuilt from that commit, and lose the tail that it lacks.
    */
   public static void checkImport(StoredCommit remote, HighWaterMarks ownMarks) {
-    if (remote.hasMarks() && !parseMarks(remote).covers(ownMarks)) {
+    if (remote.hasMarks() && !HighWaterMarks.fromCommit(remote).covers(ownMarks)) {
       throw ConvoyException.shardUnavailable(
           "the upstream's stored commit, with end "
               + remote.getEnd()
               + ", lacks the copy's marks "
               + ownMarks);
     }
-  }
-
-  public static HighWaterMarks parseMarks(StoredCommit commit) {
-    return commit.hasMarks()
-        ? HighWaterMarks.parse(commit.getMarks().toByteArray())
-        : HighWaterMarks.EMPTY;
   }
 
   public String getDirectory() {

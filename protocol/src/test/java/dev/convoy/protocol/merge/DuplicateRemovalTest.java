@@ -690,6 +690,11 @@ class DuplicateRemovalTest implements MergeHost {
   }
 
   @Override
+  public long getImportIncarnation(ShardId shardId) {
+    return 0;
+  }
+
+  @Override
   public long getFollowerEnd(ShardId shardId) {
     return 0;
   }

@@ -88,6 +88,12 @@ final class BlockingMergeHost implements MergeHost {
   }
 
   @Override
+  public long getImportIncarnation(ShardId shardId) {
+    LocalCopy copy = node.shards().findCopy(shardId);
+    return copy == null ? 0 : copy.getStatus().getImportIncarnation();
+  }
+
+  @Override
   public long getFollowerEnd(ShardId shardId) {
     LocalCopy copy = node.shards().findCopy(shardId);
     return copy == null ? 0 : copy.getFollowerEnd();

@@ -1,6 +1,7 @@
 package dev.convoy.server.store;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
@@ -8,7 +9,6 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.store.MaintenancePlanner;
 import dev.convoy.protocol.store.ObjectKey;
-import dev.convoy.protocol.store.UploadPlan;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.metadata.client.MetadataService;
 import java.io.IOException;
@@ -181,7 +181,7 @@ final class StoreMaintenance implements MetadataService.Listener {
                   placement.getTerm(),
                   placement.getUpstream().getCluster(),
                   StoredCommit.getDefaultInstance(),
-                  UploadPlan.parseMarks(placement.getCommit())));
+                  HighWaterMarks.fromCommit(placement.getCommit())));
       case UPLOAD -> repairFlushes.put(shardId, Objects.requireNonNull(copy).flush());
       case NONE -> {}
     }

@@ -366,6 +366,11 @@ final class Region implements MergeHost, Closeable {
   }
 
   @Override
+  public long getImportIncarnation(ShardId copyShardId) {
+    return 0;
+  }
+
+  @Override
   public long getFollowerEnd(ShardId primaryShardId) {
     return 0;
   }

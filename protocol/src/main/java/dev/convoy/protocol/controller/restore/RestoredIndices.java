@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller.restore;
 
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DetachedIndex;
@@ -26,7 +27,6 @@ import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.state.Transaction;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
-import dev.convoy.protocol.store.UploadPlan;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -168,7 +168,7 @@ public final class RestoredIndices {
   private static Stream<Branch> streamBranches(Restore restore) {
     return restore
         .streamShards()
-        .flatMap(shard -> UploadPlan.parseMarks(shard.getCommit()).getEnds().keySet().stream());
+        .flatMap(shard -> HighWaterMarks.fromCommit(shard.getCommit()).getEnds().keySet().stream());
   }
 
   private static long findMaxIncarnation(ClusterInfo cluster, Restore restore) {
