@@ -24,7 +24,7 @@ few heavy searches a second add no replica.
 
 ## The thresholds
 
-A node that uses 65% of its CPU gives its most searched shards a search replica on the idlest node of its zone, if that uses under 40%. Such a shard belongs to a write index or a plain index, and
-has 50 searches a second and 15% of the node's. A node gets one such relief in 15 s, and a shard at most four replicas in a zone. The next generation inherits them.
+A node that uses 65% of its CPU gives its most searched shards a search replica on the idlest node of its zone, if that uses under 0.6 times as much. Such a shard belongs to a write index or a plain index, and
+has 20 searches a second and 5% of the node's. One relief takes such shards until they have 60% of its searches ([why](shedding-reads.md#search-replicas)). A node gets one such relief in 15 s, and a shard at most four replicas in a zone. The next generation inherits them.
 
 A replica is removed after ten minutes in which it was hardly searched, or no copy in its zone was on a node above 40%. A rolled-over generation keeps it for about an hour.

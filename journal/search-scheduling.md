@@ -99,8 +99,8 @@ N is the number of cores. The threads marked * are single loops or lie below the
 ## Admission, and a cheap search beside heavy ones
 
 A task moves down only when another needs its slot, and keeps its thread. If the lower level is full, the search stops after 32 more deadline checks and starts
-again in its turn, or gets 429 if 64 have waited there, one for 500 ms. A node admits 4,096 reads, and none while 256 wait to start, one for 500 ms. Once that queue has not emptied for 1 s, the limits
-are 64 and 100 ms. The coordinator tells the other nodes within about 50 ms, and
+again in its turn, or gets 429 if 64 wait there for too long. A node admits 4,096 reads, and none while 64 wait to start for too long. That is 3 s until the queue has not emptied for 10 s. The limit then halves
+each second, down to 100 ms, or 500 ms in the second level ([shedding reads](shedding-reads.md)). The coordinator tells the other nodes within about 50 ms, and
 does the same for a hedged request that lost. A node also cancels the reads of a coordinator that disconnects.
 
 The table gives the measured latency of a cheap aggregation, sent open-loop at 100 a second, in runs of 20 s on a warm JVM. Every heavy

@@ -104,7 +104,8 @@ Not measured: G1 under the same overload, and ZGC with every heap budget full. Z
 
 | Threads | Scheduling |
 |---|---|
-| `http`, `transport`, `replication`, `wal-write`, `shard-worker`, `id-check`, `request-worker` | From Linux 6.12, they preempt other threads when they wake |
+| `http`, `transport-search`, `shard-worker`, `id-check`, `request-worker` | From Linux 6.12, they preempt other threads when they wake |
+| `transport`, `transport-metadata`, `replication`, `wal-write` | The same, at [nice -5](shedding-reads.md#following-on-a-saturated-node) |
 | `search`, virtual threads | Nice 5 |
 | ZGC | Nice -10 while the heap is over 75% full |
 | Flushes, merges, compactions, uploads, snapshots, the term directory, scrubbing and the optimizing compiler | `SCHED_IDLE`, while the others leave a tenth of a core |

@@ -44,7 +44,7 @@ public record ReadDispatcher(
   /** If two copies stall, the cluster is probably overloaded. */
   private static final long LATER_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** An overloaded node answers or refuses sooner, so a hedge this late needs no budget. */
+  /** Under a lasting overload a node answers or refuses sooner, so this hedge needs no budget. */
   private static final long UNBUDGETED_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(320);

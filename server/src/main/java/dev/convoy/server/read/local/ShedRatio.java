@@ -3,7 +3,7 @@ package dev.convoy.server.read.local;
 /**
  * The fraction of its reads that a node asks coordinators to send to less loaded copies. It rises
  * while reads wait for a thread and falls otherwise, and so settles where they wait for a tenth of
- * the time. See journal/search-scaling.md.
+ * the time. See journal/shedding-reads.md.
  *
  * @param value the ratio at {@code sinceNanos}, from {@link #MIN_VALUE} to {@link #MAX_VALUE}
  */

@@ -7,6 +7,7 @@ import dev.convoy.index.ShardWriter;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.RequestId;
@@ -18,6 +19,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.ScriptedMetadata;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
@@ -220,6 +222,16 @@ public final class ReadCluster implements AutoCloseable {
         name.equals("a")
             ? CompletableFuture.failedFuture(ConvoyException.overloaded("busy"))
             : CompletableFuture.completedFuture(new byte[1]));
+  }
+
+  /** The node finds no hit, and states that it sheds {@code percent} of its reads. */
+  public NettyTransport replaceWithSheddingNode(String name, int percent) throws IOException {
+    var response = new ByteWriter(16);
+    response.writeByte(percent);
+    response.writeVarLong(0);
+    Freshness.CURRENT.writeTo(response);
+    response.writeVarLong(0);
+    return replaceNode(name, CompletableFuture.completedFuture(response.toByteArray()));
   }
 
   private NettyTransport replaceNode(String name, CompletableFuture<byte[]> response)

@@ -196,6 +196,18 @@ class LookupCostTest {
   }
 
   @Test
+  void sheddingNodeInTheCoordinatorsZoneKeepsOnlyAPartOfItsReads() throws IOException {
+    // Nodes b and c hold the hit. Of 400 reads b is expected to keep 80, with a deviation of 8.
+    try (var _ = cluster.replaceWithSheddingNode("b", 80)) {
+      assertThat(
+              Stream.generate(() -> search("", LOOKUP))
+                  .limit(400)
+                  .filter(response -> response.status() == 200 && response.listHitIds().isEmpty()))
+          .hasSizeBetween(20, 160);
+    }
+  }
+
+  @Test
   void silentNodeIsHedgedAfterTheBudgetIsSpent() throws IOException {
     try (var _ = cluster.replaceWithSilentNode("b")) {
       List<CompletableFuture<Response>> responses =
