@@ -2,21 +2,17 @@ package dev.convoy.server.shard;
 
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.compaction.CompactionQueue;
 import dev.convoy.protocol.compaction.CompactionStep;
-import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.state.DeadlineQueue;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.store.CommitStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
@@ -61,11 +57,9 @@ final class CompactionScheduler implements AutoCloseable {
   private final Semaphore compactionPermits =
       new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 16), true);
 
-  // Guarded by this.
-  private final Set<ShardId> changedShards = new LinkedHashSet<>();
-  private final Set<ShardId> runningShards = new HashSet<>();
-  private final DeadlineQueue<ShardId> deadlines = new DeadlineQueue<>();
-  private List<Long> checkedConditions = List.of();
+  /** Guarded by {@code this}. */
+  private final CompactionQueue queue = new CompactionQueue();
+
   private volatile boolean isClosed;
 
   CompactionScheduler(ShardContext context, CommitStore store, NodeExecutors executors) {
@@ -78,6 +72,7 @@ final class CompactionScheduler implements AutoCloseable {
 
   /** Call it once the node's copies are restored. */
   void start() {
+    context.copies.listAll().forEach(copy -> markChanged(copy.getShardId()));
     var _ =
         timer.scheduleWithFixedDelay(
             () ->
@@ -133,7 +128,7 @@ final class CompactionScheduler implements AutoCloseable {
   }
 
   private synchronized void markChanged(ShardId shardId) {
-    changedShards.add(shardId);
+    queue.markChanged(shardId);
   }
 
   private void trackChanges(MetadataDelta delta) {
@@ -150,33 +145,16 @@ final class CompactionScheduler implements AutoCloseable {
   }
 
   private synchronized void startDueCopies(List<ShardId> activeShards) {
-    ClusterInfo cluster = context.metadata.getState().cluster();
-    // A frozen index changes its role with the epoch, and is in no delta.
-    List<Long> conditions =
-        List.of(
-            (long) cluster.getFeatureLevel(),
-            Completeness.getCompletionId(cluster),
-            cluster.getEpoch());
-    if (!conditions.equals(checkedConditions)) {
-      checkedConditions = conditions;
-      context.copies.listAll().forEach(copy -> changedShards.add(copy.getShardId()));
-    }
-    changedShards.addAll(activeShards);
-    changedShards.addAll(deadlines.listDueKeys(RunningTime.getMillis(cluster), Integer.MAX_VALUE));
-    changedShards.removeIf(this::tryStart);
+    activeShards.forEach(queue::markChanged);
+    queue.startDueShards(context.metadata.getState().cluster(), this::tryStart);
   }
 
-  /** Returns false if the shard's previous run has not ended. */
   private boolean tryStart(ShardId shardId) {
-    if (runningShards.contains(shardId)) {
+    HostedCopy copy = context.copies.find(shardId);
+    if (copy == null || !copy.compaction.mayHaveWork()) {
       return false;
     }
-    deadlines.setDeadline(shardId, DeadlineQueue.NEVER);
-    HostedCopy copy = context.copies.find(shardId);
-    if (copy != null && copy.compaction.mayHaveWork()) {
-      runningShards.add(shardId);
-      workers.execute(() -> finishRun(shardId, runSteps(copy)));
-    }
+    workers.execute(() -> finishRun(shardId, runSteps(copy)));
     return true;
   }
 
@@ -216,7 +194,6 @@ final class CompactionScheduler implements AutoCloseable {
   }
 
   private synchronized void finishRun(ShardId shardId, long dueMillis) {
-    runningShards.remove(shardId);
-    deadlines.setDeadline(shardId, dueMillis);
+    queue.finishRun(shardId, dueMillis);
   }
 }
