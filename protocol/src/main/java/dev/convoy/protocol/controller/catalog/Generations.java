@@ -120,8 +120,8 @@ public final class Generations {
     if (remote.hasRetryWindow()
         && window.removeIf(
             uuid ->
-                source.findIndex(uuid) != null
-                    && !remoteWindow.getIndexUuidsList().contains(uuid)
+                !remoteWindow.getIndexUuidsList().contains(uuid)
+                    && source.hasIndex(uuid)
                     // Its copy of the window may precede the adoption that entered the generation.
                     && (!local.getRetryWindow().getAdoptedUuidsList().contains(uuid)
                         || remoteWindow.getAdoptedUuidsList().contains(uuid)))) {
