@@ -6,17 +6,19 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.state.DeadlineQueue;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 
 /**
  * Selects the copies of a node whose {@link CompactionPlanner} may have a new step, in time that
- * does not grow with the number of sealed copies. Not thread-safe.
+ * does not grow with the number of sealed copies. Thread-safe.
  */
 public final class CompactionQueue {
-  private final Set<ShardId> changedShards = new LinkedHashSet<>();
+  /** Unlike a hash table, this set shrinks after a start has marked every copy. */
+  private final Set<ShardId> changedShards = new ConcurrentSkipListSet<>();
+
   private final Set<ShardId> runningShards = new HashSet<>();
   private final DeadlineQueue<ShardId> deadlines = new DeadlineQueue<>();
 
@@ -28,7 +30,11 @@ public final class CompactionQueue {
 
   private List<Long> checkedConditions = List.of();
 
-  /** Call it for a new or active copy, and for a change of its placement or index. */
+  /**
+   * Call it for a new or active copy, and for a change of its placement or index. It never waits
+   * for {@link #startDueShards}, because a node's next cluster state waits for its metadata
+   * listeners.
+   */
   public void markChanged(ShardId shardId) {
     changedShards.add(shardId);
   }
@@ -38,7 +44,7 @@ public final class CompactionQueue {
    *
    * @param tryStart returns whether it has started a run, which must end with {@link #finishRun}
    */
-  public void startDueShards(ClusterInfo cluster, Predicate<ShardId> tryStart) {
+  public synchronized void startDueShards(ClusterInfo cluster, Predicate<ShardId> tryStart) {
     // A frozen index changes its role with the epoch, and is in no delta.
     List<Long> conditions =
         List.of(
@@ -54,6 +60,8 @@ public final class CompactionQueue {
       if (runningShards.contains(shardId)) {
         continue;
       }
+      // The removal comes first, so that it cannot undo a concurrent change.
+      changedShards.remove(shardId);
       deadlines.setDeadline(shardId, DeadlineQueue.NEVER);
       if (tryStart.test(shardId)) {
         runningShards.add(shardId);
@@ -61,12 +69,11 @@ public final class CompactionQueue {
       } else {
         plannedShards.remove(shardId);
       }
-      changedShards.remove(shardId);
     }
   }
 
   /** {@code dueMillis} is the running time of the next visit, or {@link DeadlineQueue#NEVER}. */
-  public void finishRun(ShardId shardId, long dueMillis) {
+  public synchronized void finishRun(ShardId shardId, long dueMillis) {
     runningShards.remove(shardId);
     deadlines.setDeadline(shardId, dueMillis);
   }

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,22 @@ class CompactionQueueTest {
     cluster.setRunningMillis(100);
 
     assertThat(visitDueShards()).containsExactly(UNSEALED);
+  }
+
+  @Test
+  void changeDuringAVisitNeitherWaitsForItNorIsLost() {
+    queue.markChanged(SEALED);
+
+    queue.startDueShards(
+        cluster.build(),
+        shardId -> {
+          CompletableFuture.runAsync(() -> queue.markChanged(shardId))
+              .orTimeout(1, TimeUnit.MINUTES)
+              .join();
+          return false;
+        });
+
+    assertThat(visitDueShards()).containsExactly(SEALED);
   }
 
   private List<ShardId> visitDueShards() {

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,8 +58,10 @@ final class CompactionScheduler implements AutoCloseable {
   private final Semaphore compactionPermits =
       new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 16), true);
 
-  /** Guarded by {@code this}. */
   private final CompactionQueue queue = new CompactionQueue();
+
+  /** A pass over all copies can outlast {@link #INTERVAL}, and further ones must not queue up. */
+  private final AtomicBoolean hasPendingPass = new AtomicBoolean();
 
   private volatile boolean isClosed;
 
@@ -72,19 +75,10 @@ final class CompactionScheduler implements AutoCloseable {
 
   /** Call it once the node's copies are restored. */
   void start() {
-    context.copies.listAll().forEach(copy -> markChanged(copy.getShardId()));
+    context.copies.listAll().forEach(copy -> queue.markChanged(copy.getShardId()));
     var _ =
         timer.scheduleWithFixedDelay(
-            () ->
-                context.loop.execute(
-                    () -> {
-                      List<ShardId> activeShards =
-                          context.protocol.getReplication().listActiveShards();
-                      workers.execute(() -> startDueCopies(activeShards));
-                    }),
-            0,
-            INTERVAL.toMillis(),
-            TimeUnit.MILLISECONDS);
+            this::requestPass, 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -110,7 +104,7 @@ final class CompactionScheduler implements AutoCloseable {
           } catch (IOException failure) {
             throw new UncheckedIOException(failure);
           } finally {
-            markChanged(copy.getShardId());
+            queue.markChanged(copy.getShardId());
           }
         },
         workers);
@@ -127,26 +121,36 @@ final class CompactionScheduler implements AutoCloseable {
     return step instanceof CompactionStep.Collect || step instanceof CompactionStep.Install;
   }
 
-  private synchronized void markChanged(ShardId shardId) {
-    queue.markChanged(shardId);
-  }
-
   private void trackChanges(MetadataDelta delta) {
-    delta.getShardsList().forEach(shard -> markChanged(ShardId.fromKey(shard.getKey())));
+    delta.getShardsList().forEach(shard -> queue.markChanged(ShardId.fromKey(shard.getKey())));
     for (IndexInfo index : delta.getIndicesList()) {
       for (int shard = 0; shard < index.getShardCount(); shard++) {
-        markChanged(new ShardId(index.getUuid(), shard));
+        queue.markChanged(new ShardId(index.getUuid(), shard));
         // A hidden index obeys the settings of the index that it is merged into.
         for (long hiddenUuid : index.getMergedUuidsList()) {
-          markChanged(new ShardId(hiddenUuid, shard));
+          queue.markChanged(new ShardId(hiddenUuid, shard));
         }
       }
     }
   }
 
-  private synchronized void startDueCopies(List<ShardId> activeShards) {
-    activeShards.forEach(queue::markChanged);
-    queue.startDueShards(context.metadata.getState().cluster(), this::tryStart);
+  private void requestPass() {
+    if (hasPendingPass.compareAndSet(false, true)) {
+      context.loop.execute(
+          () -> {
+            List<ShardId> activeShards = context.protocol.getReplication().listActiveShards();
+            workers.execute(() -> runPass(activeShards));
+          });
+    }
+  }
+
+  private void runPass(List<ShardId> activeShards) {
+    try {
+      activeShards.forEach(queue::markChanged);
+      queue.startDueShards(context.metadata.getState().cluster(), this::tryStart);
+    } finally {
+      hasPendingPass.set(false);
+    }
   }
 
   private boolean tryStart(ShardId shardId) {
@@ -154,7 +158,7 @@ final class CompactionScheduler implements AutoCloseable {
     if (copy == null || !copy.compaction.mayHaveWork()) {
       return false;
     }
-    workers.execute(() -> finishRun(shardId, runSteps(copy)));
+    workers.execute(() -> queue.finishRun(shardId, runSteps(copy)));
     return true;
   }
 
@@ -191,9 +195,5 @@ final class CompactionScheduler implements AutoCloseable {
       LockSupport.parkNanos(delayNanos);
     }
     return DeadlineQueue.NEVER;
-  }
-
-  private synchronized void finishRun(ShardId shardId, long dueMillis) {
-    queue.finishRun(shardId, dueMillis);
   }
 }
