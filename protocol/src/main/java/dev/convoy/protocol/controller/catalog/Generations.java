@@ -85,7 +85,11 @@ public final class Generations {
   public static void enterAdopted(
       Transaction transaction, String streamName, Collection<Long> adoptedUuids) {
     StreamInfo stream = requireNonNull(transaction.getState().streams().get(streamName));
-    for (long uuid : stream.getIndexUuidsList()) {
+    // A window has only predecessors, so the generations before the adopted ones do not change.
+    for (long uuid :
+        stream.getIndexUuidsList().stream()
+            .dropWhile(earlier -> !adoptedUuids.contains(earlier))
+            .toList()) {
       IndexInfo index = transaction.getIndex(uuid);
       if (index.hasRetryWindow() && !adoptedUuids.contains(uuid)) {
         Set<Long> window = findWindowUuids(transaction, index);
