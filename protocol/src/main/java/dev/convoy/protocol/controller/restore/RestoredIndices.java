@@ -53,6 +53,10 @@ public final class RestoredIndices {
       if (target.getIsLocal()) {
         transaction.putIndex(index);
         ShardReconciler.startTerms(transaction, index);
+        // The voters are the source's, which may have been in the middle of a replacement.
+        transaction
+            .listShards(index)
+            .forEach(shard -> transaction.getRepairQueue().add(shard.getKey()));
       } else {
         Indices.add(transaction, index, previous);
       }

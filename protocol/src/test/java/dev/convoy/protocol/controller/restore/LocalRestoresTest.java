@@ -83,6 +83,22 @@ class LocalRestoresTest extends TwoClusterTestCase {
   }
 
   @Test
+  void publishedShardGetsTheVotersThatItsSourceLacked() {
+    home.update(
+        transaction -> {
+          ShardPlacement source = transaction.getShard(sourceId);
+          transaction.putShard(source.toBuilder().clearVoters().addVoters(source.getPrimary()));
+        });
+    startRestore();
+    assertThat(listDueShards().getFirst().getVotersList()).hasSize(1);
+
+    reportLogs(LOG);
+    home.runUntilStable();
+
+    assertThat(home.getShard("orders").getVotersList()).hasSize(3);
+  }
+
+  @Test
   void purgeFailsARunningRestoreAndReleasesItsCopies() {
     startRestore();
 
