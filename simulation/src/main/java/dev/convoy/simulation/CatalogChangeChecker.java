@@ -13,6 +13,7 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
+import dev.convoy.protocol.controller.merge.ChangeKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -246,6 +247,10 @@ final class CatalogChangeChecker {
    * skipped, and a leader merges changes before their marks.
    */
   private static boolean holdsChange(ClusterState holder, AppliedChange applied) {
+    if (!Leadership.hasGroup(applied.leader())
+        && applied.records().stream().anyMatch(record -> isAliasOfLocalName(holder, record))) {
+      return false;
+    }
     return applied.records().stream()
         .allMatch(
             record ->
@@ -256,6 +261,21 @@ final class CatalogChangeChecker {
                             .getOrigin(),
                         record.getOrigin())
                     >= 0);
+  }
+
+  /**
+   * Returns whether {@code record} changes an alias member whose name the follower {@code holder}
+   * has given to an index of its own. It has then skipped the target, and cannot pass the change
+   * on.
+   */
+  private static boolean isAliasOfLocalName(ClusterState holder, CatalogChange record) {
+    ChangeKeys.Parts key = ChangeKeys.parse(record.getKey());
+    IndexInfo index =
+        key.type() == ChangeKeys.Type.ALIAS ? holder.indicesByName().get(key.owner()) : null;
+    return index != null
+        && !Leadership.isLeader(holder.cluster())
+        && !index.hasFollow()
+        && index.getUnfollowIdsCount() == 0;
   }
 
   /** A later write explains that a deleted name exists again, but not that its documents do. */
