@@ -268,7 +268,7 @@ public final class RetentionGuard {
   }
 
   /** Returns the policy that the generation after {@code writeIndex} would get. */
-  private static String getNextPolicy(ClusterState state, IndexInfo writeIndex) {
+  public static String getNextPolicy(ClusterState state, IndexInfo writeIndex) {
     IndexTemplate template = IndexTemplate.findMatching(state, writeIndex.getStream());
     return requireNonNullElse(
         template == null || !template.createsStream() ? null : template.findPolicyName(state),

@@ -62,13 +62,31 @@ public final class MergedRetention {
   /** Protects the leader's future indices from the changes merged since {@code before}. */
   static void protectOwnTemplates(
       Transaction transaction, ClusterState before, ClusterState source) {
-    new MergedRetention(before, transaction.getState(), source)
-        .applyGuard(
-            transaction,
-            index ->
-                mayLackDespiteMarks(source, transaction.getState(), index)
-                    || !CatalogMarks.coversTarget(getMarks(source), index)
-                    || hasOverride(transaction.getState(), index.getStream()));
+    var retention = new MergedRetention(before, transaction.getState(), source);
+    retention.applyGuard(
+        transaction,
+        index ->
+            mayLackDespiteMarks(source, transaction.getState(), index)
+                || !CatalogMarks.coversTarget(getMarks(source), index)
+                || hasOverride(transaction.getState(), index.getStream())
+                || retention.hasReplacedPolicy(index));
+  }
+
+  /**
+   * Returns whether the next generation would keep the policy name of {@code writeIndex}, which the
+   * merge has given to a policy that was created apart. The other side may have got the stream only
+   * after that creation.
+   */
+  private boolean hasReplacedPolicy(IndexInfo writeIndex) {
+    String name = getUnheldPolicyName(writeIndex);
+    Resource policy = holder.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+    return policy != null
+        && isReplaced(policy)
+        && name.equals(RetentionHolds.removeHold(RetentionGuard.getNextPolicy(merged, writeIndex)));
+  }
+
+  private static String getUnheldPolicyName(IndexInfo index) {
+    return RetentionHolds.removeHold(LifecyclePolicies.getPolicyName(index.getSettingsMap()));
   }
 
   /**
@@ -121,9 +139,8 @@ public final class MergedRetention {
   private boolean isProtectedStream(IndexInfo writeIndex) {
     StreamInfo stream = requireNonNull(holder.streams().get(writeIndex.getStream()));
     Resource template = holder.findResource(Resource.Kind.INDEX_TEMPLATE, stream.getTemplate());
-    String policyName = LifecyclePolicies.getPolicyName(writeIndex.getSettingsMap());
     return formerlyLocalNames.contains(stream.getName())
-        || isUnknownPolicy(RetentionHolds.removeHold(policyName))
+        || isUnknownPolicy(getUnheldPolicyName(writeIndex))
         || (template != null && CatalogChanges.isUnknownChange(holder, template, otherMarks));
   }
 

@@ -634,6 +634,30 @@ class RetentionGuardTest extends TwoClusterTestCase {
     assertThat(listHours(east, "events-0")).endsWith(2 * LONG);
   }
 
+  @Test
+  void streamKeepsItsPolicyAgainstOneOfThatNameWhoseAuthorGotTheStreamOnlyLater() {
+    east.follow(home, "*");
+    putStreamPolicy(home, "policy", LONG);
+    putStreamTemplate(home, "events", "events-*", "policy");
+    home.createStreams(1);
+    east.promote(2);
+    putStreamPolicy(east, "policy", SHORT);
+    putStreamTemplate(east, "events", "events*", "policy");
+    // This template has no policy, so the merge on east needs no override.
+    east.putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        "preferred",
+        "{'index_patterns':'events-*','priority':1,'data_stream':{}}");
+    mergeReport(east, home);
+    home.promote(3);
+    putStreamTemplate(home, "preferred", "other-*", "policy");
+
+    mergeReport(home, east);
+    home.rollOver("events-0");
+
+    assertThat(listHours(home, "events-0")).endsWith(LONG);
+  }
+
   /** Runs both steps of a report of {@code member}. */
   private static void mergeReport(ControllerFixture leader, ControllerFixture member) {
     var marks = leader.getState().cluster().getCatalog().getSeenVersionsMap();
