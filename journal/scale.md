@@ -238,3 +238,7 @@ They began to serve within 43 s of each other, and no search failed. The stalene
 
 The goal of 1.2 times is **not shown**. The step of five times at the start of serving is gone, but this run cannot resolve 20%: the host took up to five of one voter's eight cores, and that
 correlates with the search p99 at 0.76. The quiet intervals of every phase had the same 14 to 18 ms.
+
+## The paused follower again
+
+The questions, which need the same disks and link as above: is the rebuild within 10 minutes now that unsealed segments are mapped with advice? And how long does the catch-up take with the leases kept, which is the default and was last run on 0.1.0?
