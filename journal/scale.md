@@ -242,3 +242,21 @@ correlates with the search p99 at 0.76. The quiet intervals of every phase had t
 ## The paused follower again
 
 The questions, which need the same disks and link as above: is the rebuild within 10 minutes now that unsealed segments are mapped with advice? And how long does the catch-up take with the leases kept, which is the default and was last run on 0.1.0?
+
+Both ran once, on 1922b32d, for 221 core-hours together. The layout was the same, except that the controllers and the follower's five store machines had 2 cores. The drivers ran `bench --pause-follower` with 300,000 events/s and 1,000 searches/s on the follower.
+
+| | Leases expired | Leases kept | Goal |
+|---|---|---|---|
+| Operations behind | 537 million | 542 million | 540 million |
+| Until a count of all streams with `max_staleness=5s` succeeded for good, per driver, s | 452-458 | 245-259 | 600 |
+| Cross-region GB until then | 57.8 | 17.2 | |
+| The leader's p99 acknowledgement, median of the 5 s intervals per driver: before, during and after the catch-up, ms | 75-87, 98-117, 83-104 | 87-101, 66-79, 78-101 | |
+| During, against before | **1.22-1.44** | 0.74-0.85 | 1.2 |
+| Copies with the leader's digest | All 14,234 | All 14,457 | All |
+| Failed events, failed searches and wrong answers, in 690,000 searches | 0 | 0 | 0 |
+
+The rebuild went from 630-666 s to 458, and a follower's node read at most 39 MB/s from its disk in one sample, against 2.8 GB/s before. The leader's latency still misses during a rebuild. The ratio below 1 with leases kept is no gain:
+the baseline is the minute after the warm-up's ramp, with sealing of the preload and compilation, so the noise between phases is at least 25%. In both runs single intervals reached 1.1 s within 30 s of the resume, which the medians hide.
+
+Neither catch-up is bound by the link, which allows 230 s and 70 s. After 370 s of the rebuild, nine tenths of the bytes had crossed. The rest was the queues of four follower primaries with 64 to 123 stale shards each, on machines that were mostly half idle,
+while the follower's store machines had 8-56% idle time. With leases kept, the last 35 s or more belonged to one primary. Spreading the last shards over the idle nodes is the next gain.

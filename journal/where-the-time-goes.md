@@ -219,3 +219,8 @@ While only the driver with 168 generations ran, at a quarter of the load, p99 wa
 5. **A node can be silent for 5 s during a `_forcemerge` of thousands of copies.** One that was examined had half of its CPU time idle, and no long collection. A blocked I/O thread is suspected.
 
 The preload took ten minutes. The run cost 188 core-hours.
+
+## Fifth run: 200 + 60 + 60 nodes, with followers of 4 cores
+
+The questions: with the [fixed pings](bugs/overload-3-starved-transport-stalls-writes.md), shed reads and followers of the size that the manual recommends, does the brief's load stay inside the latency limits on 200 home nodes?
+Does a promoted follower then take all writes? And what do 400 new streams, and twice the load, do?
