@@ -31,7 +31,23 @@ Two regions of three nodes on six cores, `--steady-state --streams 100 --rate 20
 | Failed searches | 9,648 | 0 |
 | p99 search in the warm-up's intervals of 5 s, ms | 603-2,101 | 30-1,095 |
 
-The first 5 s of the measured generation still took 1 s or more. The suspicion that sealed searches hold up the I/O threads was wrong: a profile of those seconds had 265 samples on search threads and 22 on HTTP threads.
+With 400 streams and a ramp in place of `--steady-state`, the six cores were saturated throughout:
+
+| | Before | After |
+|---|---|---|
+| Failed searches | 8,929 | 0 |
+| p50 and p99 search, ms | 6,300, 7,545 | 162, 1,135 |
+
+A lasting overload is refused as before. One node on one core got 700 aggregations a second, about twice its capacity. These are the seconds from 18 to 24, in two alternating runs at a load average of 80:
+
+| | Answered per second | Their p50 and p99, ms | p99 of a refusal, ms |
+|---|---|---|---|
+| Before | 391; 344 | 221, 452; 253, 447 | 191; 190 |
+| After | 200; 413 | 869, 1,468; 210, 410 | 224; 154 |
+
+The slow run was not explained. The price of the change is that the first 15 s of a real overload have latencies of seconds.
+
+In the steady state, the first 5 s of the measured generation still took 1 s or more. The suspicion that sealed searches hold up the I/O threads was wrong: a profile of those seconds had 265 samples on search threads and 22 on HTTP threads.
 They are the JVM's first searches of sealed files. A quarter of their time loaded blocks into the empty cache, and the first second had 30 deoptimizations. A warm-up of that code was not built.
 
 ## Shedding
@@ -67,12 +83,14 @@ A replica still holds only the write shard. A voter that is asked without it mus
 
 `replication`, `wal-write` and the transport threads other than those for searches have nice -5. Lowering the searches instead would put them behind compactions, and raising the workers would starve the flushes, as [happened before](sustained-overload.md#zgc-with-full-budgets).
 
-One follower node with two thirds of a core, 20,000 events/s in 200 streams and about six times the searches that it can answer. The two versions ran side by side:
+One follower node with two thirds of a core, 20,000 events/s in 200 streams and about six times the searches that it can answer. The two versions ran side by side, three times:
 
 | Staleness, ms | Equal weights | Nice -5 |
 |---|---|---|
-| p50 | 325 | 220 |
-| p99 | 6,423 | 1,635 |
+| p50 | 325, 256, 301 | 220, 242, 252 |
+| p99 | 6,423, 1,535, 1,170 | 1,635, 1,300, 3,265 |
+
+The median fell in each pair. The first pair suggested a gain at p99 too, which the others did not confirm. The change therefore rests on the fleet's samples.
 
 On a promoted follower, searches should leave the primaries by shedding, because writes starve their threads. That was not measured.
 
@@ -82,3 +100,14 @@ The guess was generations that no term directory covers. The counters contradict
 The other three are probably generations with hits; an answer had 13 hits, and a preloaded generation about 200 events per stream.
 
 A profile of 30 nodes was flat. Of the read path, matching took 30%, opening shards 10% (two thirds of it indexing the tail), the term directory 4% and compiling the query 5%. Nothing there was both cheap and safe to remove.
+
+## Three checks
+
+| Case | Result |
+|---|---|
+| Two of a follower's three controllers are paused, or killed; 400 searches of each kind in 20 s | All with only `allow_incomplete=true` succeeded. After 5 s all others got 503, within 17 ms. Beside paused nodes some successful ones took 1 s, probably because the budget for hedges was spent |
+| A heavy search through a node without a copy, against one with a copy | 2.5 times the CPU time in one run and 1.4 in another, against a limit of 1.5. These searches now take 15-35 ms, so the figure is mostly compilation on three nodes against one. After a longer warm-up it was 1.3, with no hedge in 100 searches. Forty aggregations cost 2.6-3.4 times as much, with at most one hedge; probably only a local search skips the partial results |
+| A home zone is cut off in stages (`home_zone_partition`) | **Still open:** 61 of east's and 3 of west's 371 searches with `max_staleness=2s` got 503, and no answer was wrong. In 58 of them the catalog was too old |
+
+In the last case east cannot reach home's Raft leader, while home sees no fault and elects no other. A search waits only for a catalog that is under 6 s behind. A longer wait would hide this fault and delay every refusal in a real partition.
+The fix is a relay for the catalog through another node of the leader cluster, which is a change of the protocol and was not built.
