@@ -91,8 +91,11 @@ record BestHitsSearch(
     }
   }
 
-  /** Returns false if the range may hold further hits. */
-  boolean tryCollectBySortKey(boolean checksTime) throws IOException {
+  /**
+   * Returns false if the range may hold further hits. The caller reads up to {@code
+   * maxCountedCount} matches in either case.
+   */
+  boolean tryCollectBySortKey(boolean checksTime, long maxCountedCount) throws IOException {
     HitRequest request = plan.request().hits();
     Float score = plan.matches().getConstantScore();
     if (request.needsScores() && score == null) {
@@ -139,6 +142,15 @@ record BestHitsSearch(
         Math.min(candidateCount * FAR_READ_COST, range.getSize() + candidateCount * NEAR_READ_COST)
             / RANK_COST;
     if (spread >= maxRankCount) {
+      return false;
+    }
+    // The pass that counts a few matches collects them too, for less than the slices would cost.
+    if (checksTime
+        && maxCountedCount >= 0
+        && plan.matches().countClauses() > 0
+        && plan.matches().isSimple()
+        && plan.matches().estimateMatchCount(searcher, range)
+            <= Math.min(maxCountedCount, range.getSize() / FAR_READ_COST)) {
       return false;
     }
     // With several clauses, fewer candidates match and each slice costs more.

@@ -78,7 +78,14 @@ final class RankSlices {
 
   /** Returns null if the next slice is too large, or is not listed. */
   @Nullable Ranks takeSlice() {
-    int size = (int) Math.min(sliceSize, ranks.getCount() - offset);
+    // A slice ends before the unlisted ranks, which the search may not need.
+    Ranks remaining = getRemainingRanks();
+    int listedCount =
+        isDescending
+            ? remaining.to() - order.unlisted().to()
+            : order.unlisted().from() - remaining.from();
+    int size = (int) Math.min(sliceSize, remaining.getCount());
+    size = listedCount > 0 ? Math.min(size, listedCount) : size;
     int from = isDescending ? ranks.to() - offset - size : ranks.from() + offset;
     var slice = new Ranks(from, from + size);
     offset += size;

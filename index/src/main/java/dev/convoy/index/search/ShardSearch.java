@@ -408,7 +408,8 @@ final class ShardSearch {
             part -> searchRange(part, timestamps, Goal.HITS));
     ScoreBounds bounds = findScoreBounds();
     if (bounds == null) {
-      return search.tryCollectBySortKey(checksTime(timestamps));
+      return search.tryCollectBySortKey(
+          checksTime(timestamps), aggregates ? Long.MAX_VALUE : countLimit - matchCount);
     }
     matchPlan = plan.matches().withoutScores();
     ranking = new SegmentRanking(bounds, range.leaf().reader());
@@ -489,8 +490,9 @@ final class ShardSearch {
         range.getSize() >= ScanProgress.MIN_RANGE_SIZE && !isTail(timestamps) && maySlice()
             ? new ScanProgress(range)
             : null;
+    boolean readsCompetitive = goal == Goal.HITS && !matchPlan.hasPhrase();
     SegmentMatches matches =
-        scorer != null && goal == Goal.HITS && !matchPlan.hasPhrase()
+        scorer != null && readsCompetitive
             ? matchPlan.openCompetitive(getSearcher(), range, checksTime(timestamps), scorer)
             : matchPlan.openSegment(getSearcher(), range, checksTime(timestamps));
     if (matches == null) {
@@ -534,6 +536,14 @@ final class ShardSearch {
         }
       }
       hits = scorer == null || scorer.mayCompete() ? hits : null;
+      if (hits != null
+          && scorer != null
+          && readsCompetitive
+          && range.endDoc() - matches.getNextDoc() >= ScanProgress.MIN_RANGE_SIZE
+          && scorer.hasNewEssentialFilters()) {
+        var rest = new SegmentRange(range.leaf(), matches.getNextDoc(), range.endDoc(), budget);
+        return matches.getCandidateCount() + searchRange(rest, timestamps, goal);
+      }
     }
     if (matchSet != null) {
       matches.copyRemaining(matchSet, range);

@@ -1,11 +1,9 @@
 package dev.convoy.index.search.common;
 
-import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.LongArray;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.LeafReader;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +22,6 @@ final class ValueStarts {
 
   private record CacheKey(Object segment, String field) {}
 
-  /** {@code searchCount} is that of the documents which were located without the starts. */
-  private record CacheValue(@Nullable ValueStarts starts, AtomicLong searchCount) {}
-
   private ValueStarts(int maxDoc) {
     blockStarts = new int[(maxDoc >>> BLOCK_SHIFT) + 1];
     offsets = new char[maxDoc + 1];
@@ -38,38 +33,22 @@ final class ValueStarts {
    */
   static @Nullable ValueStarts find(
       LeafReader reader, Column column, int documentCount, SearchBudget budget) {
-    ShardSnapshot snapshot = budget.findSnapshot();
     Object segment = ColumnValues.getCacheKey(reader);
-    SearchCache cache = budget.getCache();
-    long byteCount = (Character.BYTES + 1L) * reader.maxDoc();
-    if (snapshot == null
-        || segment == null
-        || byteCount > cache.getMaxEntryBytes()
-        || column.documents().valueCount() < reader.maxDoc() / Byte.SIZE) {
+    if (segment == null || column.documents().valueCount() < reader.maxDoc() / Byte.SIZE) {
       return null;
     }
-    var key = new CacheKey(segment, column.name());
-    CacheValue cached = cache.findValue(snapshot, key, CacheValue.class);
-    if (cached == null) {
-      cached = new CacheValue(null, new AtomicLong());
-      cache.putValue(snapshot, key, cached, 0);
-    }
-    long searchCount = cached.starts != null ? 0 : cached.searchCount.addAndGet(documentCount);
-    // Of concurrent searches, one builds. After a failure, none does until the entry expires.
-    if (searchCount <= reader.maxDoc() / DOCUMENTS_PER_SEARCH
-        || budget.isHeapScarce()
-        || budget.isTrial()
-        || !cached.searchCount.compareAndSet(searchCount, Long.MIN_VALUE)) {
-      return cached.starts;
-    }
-
-    budget.reserveBytes(byteCount);
-    var starts = new ValueStarts(reader.maxDoc());
-    if (!starts.tryFill(column.documents(), budget)) {
-      return null;
-    }
-    cache.putValue(snapshot, key, new CacheValue(starts, cached.searchCount), byteCount);
-    return starts;
+    return new AmortizedEntry<>(
+            new CacheKey(segment, column.name()),
+            ValueStarts.class,
+            reader.maxDoc() / DOCUMENTS_PER_SEARCH,
+            (Character.BYTES + 1L) * reader.maxDoc(),
+            budget)
+        .findOrBuild(
+            documentCount,
+            () -> {
+              var starts = new ValueStarts(reader.maxDoc());
+              return starts.tryFill(column.documents(), budget) ? starts : null;
+            });
   }
 
   /** {@code doc} may be the segment's size. */

@@ -152,7 +152,7 @@ final class ConjunctionClause implements SegmentClause {
                 && getBitsCost(index) * (to - from) / range.getSize()
                     < estimateFilterCost(count, to - from))) {
           Arrays.fill(clauseWords, 0, wordCount, 0);
-          getBits(index).setBits(from, to, clauseWords);
+          getBits(index).setCandidateBits(from, to, matches, clauseWords);
           for (int word = 0; word < wordCount; word++) {
             matches[word] &= clauseWords[word];
           }

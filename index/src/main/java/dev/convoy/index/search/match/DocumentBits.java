@@ -13,4 +13,10 @@ interface DocumentBits {
    * {@code to}, and changes no other bit. Windows ascend, and need not be adjacent.
    */
   void setBits(int from, int to, long[] words) throws IOException;
+
+  /** Like {@link #setBits}, but may omit the matches whose bit in {@code candidates} is clear. */
+  default void setCandidateBits(int from, int to, long[] candidates, long[] words)
+      throws IOException {
+    setBits(from, to, words);
+  }
 }

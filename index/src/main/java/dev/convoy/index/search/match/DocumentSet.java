@@ -233,15 +233,12 @@ public final class DocumentSet implements Scores {
 
     @Override
     public int readBatch(int[] target, int maxCount) {
-      int length = 0;
       if (words != null) {
-        int base = Words.getBase(startDoc);
-        for (; position < end && length + Long.bitCount(words[position]) <= maxCount; position++) {
-          length = Words.appendDocuments(words[position], base + (position << 6), target, length);
-        }
-        return length;
+        int start = position;
+        position = Words.findBatchEnd(words, start, end, maxCount);
+        return Words.appendDocuments(words, start, position, Words.getBase(startDoc), target, 0);
       }
-      length = Math.min(maxCount, end - position);
+      int length = Math.min(maxCount, end - position);
       for (int i = 0; i < length; i++) {
         target[i] = docs == null ? position + i : docs[position + i];
       }
@@ -354,13 +351,13 @@ public final class DocumentSet implements Scores {
     /** Adds some words of a window whose first bit is {@code windowBase}. */
     void addWords(int windowBase, long[] window, int fromWord, int toWord) {
       long[] target = reserveRoom(words != null ? 0 : Words.countBits(window, fromWord, toWord));
+      if (target == null) {
+        count = Words.appendDocuments(window, fromWord, toWord, windowBase, docs, count);
+        return;
+      }
       int offset = (windowBase - base) >> 6;
       for (int word = fromWord; word < toWord; word++) {
-        if (target != null) {
-          target[offset + word] |= window[word];
-        } else {
-          count = Words.appendDocuments(window[word], windowBase + (word << 6), docs, count);
-        }
+        target[offset + word] |= window[word];
       }
     }
 

@@ -137,7 +137,7 @@ public final class MatchPlan {
         && ranking.coversMinimum(clauses.minCount())) {
       children.clear();
     }
-    children.addAll(0, ranking.listEssentialFilters());
+    children.addAll(0, ranking.getEssentialFilters());
     return openSegment(
         searcher, range, checksTime, new Filter.And(children), ranking.openClause(), false);
   }
@@ -198,6 +198,31 @@ public final class MatchPlan {
       throws IOException {
     SegmentClause clause = filter.open(searcher, range);
     return clause == null ? 0 : Math.min(range.getSize(), clause.estimateCost(Long.MAX_VALUE));
+  }
+
+  /**
+   * Returns about how many matches {@code range} has within the time bounds, if the clauses are
+   * independent.
+   */
+  public double estimateMatchCount(SnapshotSearcher searcher, SegmentRange range)
+      throws IOException {
+    List<SegmentClause> clauses = new ArrayList<>();
+    if (!filter.tryOpenChildren(searcher, range, clauses) || !tryOpenTimeClause(range, clauses)) {
+      return 0;
+    }
+    double count = range.getSize();
+    for (SegmentClause clause : clauses) {
+      count *= clause.estimateSelectivity();
+    }
+    return count;
+  }
+
+  /** Adds the test of the time bounds to {@code clauses}. Returns false if nothing can pass it. */
+  private boolean tryOpenTimeClause(SegmentRange range, List<SegmentClause> clauses) {
+    SegmentClause time =
+        ValueClause.open(
+            Mapping.TIMESTAMP_FIELD, new ValuePredicate.Range(query.min(), query.max()), range);
+    return time != null && clauses.add(time);
   }
 
   private static boolean hasPhrase(Filter node) {
@@ -266,14 +291,8 @@ public final class MatchPlan {
     if (!scorerLeads && !required.tryOpenChildren(searcher, range, clauses)) {
       return null;
     }
-    if (checksTime) {
-      SegmentClause time =
-          ValueClause.open(
-              Mapping.TIMESTAMP_FIELD, new ValuePredicate.Range(query.min(), query.max()), range);
-      if (time == null) {
-        return null;
-      }
-      clauses.add(time);
+    if (checksTime && !tryOpenTimeClause(range, clauses)) {
+      return null;
     }
     var conjunction = new ConjunctionClause(clauses, range);
     LiveFilter liveDocs = areLive ? null : LiveFilter.open(searcher.getSnapshot(), range);

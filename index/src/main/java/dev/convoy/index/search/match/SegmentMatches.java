@@ -52,6 +52,11 @@ public final class SegmentMatches {
     return scores;
   }
 
+  /** Returns the document after the last candidate that {@link #readBatch} has tested. */
+  public int getNextDoc() {
+    return nextDoc;
+  }
+
   /** Returns the number of candidates that were tested so far. */
   public int getCandidateCount() {
     return source instanceof WindowSource windows ? windows.getTestedCount() : candidateCount;

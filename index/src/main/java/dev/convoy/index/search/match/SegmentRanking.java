@@ -13,7 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Scores those matches of one segment that can enter a queue of the best scores. */
 public final class SegmentRanking implements Scores {
+  /** A larger disjunction of essential clauses excludes too few documents to repay testing it. */
+  private static final int MAX_ALTERNATIVE_COUNT = 8;
+
   private final ScoreBounds bounds;
+
+  /** By descending score. */
+  private final List<ScoreTree.Constant> optionalConstants;
+
   private final float maxScore;
   private final boolean hasAlternatives;
 
@@ -25,6 +32,8 @@ public final class SegmentRanking implements Scores {
   private Threshold threshold = () -> null;
   private @Nullable ScoreFilter filter;
   private @Nullable SegmentScorer scorer;
+  private List<Filter> essentialFilters = List.of();
+  private float checkedMinScore;
 
   /** A score that documents must reach or exceed to enter the queue. */
   public record MinScore(float score, boolean mustExceed) {}
@@ -37,6 +46,7 @@ public final class SegmentRanking implements Scores {
 
   private SegmentRanking(SegmentRanking other) {
     bounds = other.bounds;
+    optionalConstants = other.optionalConstants;
     maxScore = other.maxScore;
     hasAlternatives = other.hasAlternatives;
     terms.addAll(other.terms);
@@ -44,6 +54,7 @@ public final class SegmentRanking implements Scores {
 
   public SegmentRanking(ScoreBounds bounds, LeafReader reader) {
     this.bounds = bounds;
+    optionalConstants = listOptionalConstants(bounds.getTree());
 
     List<List<TermBound>> alternatives =
         bounds.listAlternatives().stream()
@@ -93,6 +104,8 @@ public final class SegmentRanking implements Scores {
     threshold = newThreshold;
     scorer = new SegmentScorer(bounds.getTree(), bounds.getSearcher(), newRange);
     filter = new ScoreFilter(terms, scorer);
+    checkedMinScore = getMinScore();
+    essentialFilters = listEssentialFilters(checkedMinScore);
     return mayCompete();
   }
 
@@ -165,26 +178,71 @@ public final class SegmentRanking implements Scores {
         && sum.minCount() == minCount;
   }
 
-  /** Returns whether a higher threshold can make {@link #listEssentialFilters} longer. */
+  /** Returns whether a higher threshold can make {@link #getEssentialFilters} stricter. */
   public boolean hasOptionalConstants() {
-    return streamOptionalConstants().findAny().isPresent();
+    return !optionalConstants.isEmpty();
   }
 
-  /** Returns the optional clauses without whose constant score no document can enter the queue. */
-  List<Filter> listEssentialFilters() {
+  /**
+   * Returns whether the threshold has risen so far that the range's essential filters are outdated.
+   * They only get stricter, so this holds at most twice {@link #MAX_ALTERNATIVE_COUNT} times.
+   */
+  public boolean hasNewEssentialFilters() {
     float minScore = getMinScore();
-    return streamOptionalConstants()
-        .filter(clause -> maxScore * ScoreBounds.ROUNDING_MARGIN - clause.score() < minScore)
-        .flatMap(clause -> Stream.ofNullable(clause.filter()))
-        .toList();
+    boolean hasRisen = minScore > checkedMinScore;
+    checkedMinScore = minScore;
+    return hasRisen
+        && essentialFilters.size() < MAX_ALTERNATIVE_COUNT
+        && !listEssentialFilters(minScore).equals(essentialFilters);
   }
 
-  private Stream<ScoreTree.Constant> streamOptionalConstants() {
-    return bounds.getTree() instanceof ScoreTree.Sum sum
+  /**
+   * Returns filters that every document passes which could enter the queue at the range's start.
+   */
+  List<Filter> getEssentialFilters() {
+    return essentialFilters;
+  }
+
+  /**
+   * Returns the optional clauses without whose constant score no document reaches {@code minScore},
+   * or else a disjunction of a few that are together essential.
+   */
+  private List<Filter> listEssentialFilters(float minScore) {
+    double maxLostScore = maxScore * ScoreBounds.ROUNDING_MARGIN - minScore;
+    List<Filter> filters = new ArrayList<>();
+    for (ScoreTree.Constant clause : optionalConstants) {
+      if (clause.score() > maxLostScore) {
+        filters.add(Objects.requireNonNull(clause.filter()));
+      }
+    }
+    if (!filters.isEmpty()) {
+      return filters;
+    }
+    double lostScore = 0;
+    for (int index = 0;
+        index < Math.min(optionalConstants.size() - 1, MAX_ALTERNATIVE_COUNT);
+        index++) {
+      filters.add(Objects.requireNonNull(optionalConstants.get(index).filter()));
+      lostScore += optionalConstants.get(index).score();
+      if (lostScore > maxLostScore) {
+        return List.of(new Filter.Or(filters));
+      }
+    }
+    return List.of();
+  }
+
+  private static List<ScoreTree.Constant> listOptionalConstants(ScoreTree tree) {
+    return tree instanceof ScoreTree.Sum sum
         ? sum.optional().stream()
-            .filter(child -> child instanceof ScoreTree.Constant clause && clause.score() > 0)
+            .filter(
+                child ->
+                    child instanceof ScoreTree.Constant clause
+                        && clause.score() > 0
+                        && clause.filter() != null)
             .map(ScoreTree.Constant.class::cast)
-        : Stream.empty();
+            .sorted(Comparator.comparingDouble(clause -> -clause.score()))
+            .toList()
+        : List.of();
   }
 
   double getConstant() {

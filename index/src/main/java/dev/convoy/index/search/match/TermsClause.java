@@ -51,7 +51,13 @@ final class TermsClause implements SegmentClause {
       return null;
     }
     TermIds ids = finder.apply(column.terms());
-    return ids.count() == 0 ? null : new TermsClause(column, ids, range);
+    if (ids.count() == 0) {
+      return null;
+    }
+    var clause = new TermsClause(column, ids, range);
+    return column.type() == ColumnType.KEYWORD
+        ? SketchedClause.wrap(clause, column, ids::toPredicate, range)
+        : clause;
   }
 
   @Override
@@ -96,9 +102,11 @@ final class TermsClause implements SegmentClause {
   @Override
   public long estimateBitsCost(long maxCost) {
     // A tail finds a term's postings by scanning the column.
-    return (ids.count() > MAX_CURSOR_COUNT && (ids.listed() != null || prefersScan()))
-            || ColumnValues.isTail(range.leaf().reader())
-        ? maxCost
+    if (ColumnValues.isTail(range.leaf().reader()) || prefersScan()) {
+      return maxCost;
+    }
+    return ids.count() > MAX_CURSOR_COUNT && ids.listed() != null
+        ? (long) estimateUnionCost(estimateMatchCount(Long.MAX_VALUE))
         : 2 * estimateMatchCount(maxCost / 2 + 1);
   }
 
@@ -130,14 +138,19 @@ final class TermsClause implements SegmentClause {
     }
     long matchCount = Math.max(1, estimateMatchCount(Long.MAX_VALUE));
     double scannedShare = Math.min(1, (double) range.neededMatchCount() / (double) matchCount);
-    boolean isSealed = ColumnValues.isSealed(range.leaf().reader());
-    double listingCost =
-        (isSealed ? SEALED_COST_PER_TERM : COST_PER_TERM)
-                * (ids.listed() == null ? 1.0 : ids.count())
-            + 2.0 * (double) matchCount * range.leaf().reader().maxDoc() / range.getSize();
     // A tail finds a term's postings by scanning the column.
     return ColumnValues.isTail(range.leaf().reader())
-        || scannedShare * range.getSize() < listingCost;
+        || scannedShare * range.getSize() < estimateUnionCost(matchCount);
+  }
+
+  /**
+   * The union reads the postings of the whole segment, of which the range has {@code matchCount}.
+   */
+  private double estimateUnionCost(long matchCount) {
+    boolean isSealed = ColumnValues.isSealed(range.leaf().reader());
+    return (isSealed ? SEALED_COST_PER_TERM : COST_PER_TERM)
+            * (ids.listed() == null ? 1.0 : ids.count())
+        + 2.0 * (double) matchCount * range.leaf().reader().maxDoc() / range.getSize();
   }
 
   /**

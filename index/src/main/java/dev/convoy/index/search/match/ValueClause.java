@@ -26,8 +26,11 @@ final class ValueClause implements SegmentClause {
   /** Reading one element of the order, and setting its bit. */
   private static final int LISTING_COST = 2;
 
+  /** Finding the document of a listed value in a column with arrays. */
+  private static final int MAPPING_COST = 10;
+
   /** Testing one candidate, which is the unit of {@link #estimateCost}. */
-  private static final int FILTER_COST = 5;
+  static final int FILTER_COST = 5;
 
   private final Column column;
   private final ValuePredicate predicate;
@@ -55,7 +58,8 @@ final class ValueClause implements SegmentClause {
     }
     ValueBounds bounds = column.bounds();
     return bounds == null || predicate.mayMatchBetween(bounds.minimum(), bounds.maximum())
-        ? new ValueClause(column, predicate, range)
+        ? SketchedClause.wrap(
+            new ValueClause(column, predicate, range), column, () -> predicate, range)
         : null;
   }
 
@@ -234,7 +238,8 @@ final class ValueClause implements SegmentClause {
         return Integer.MAX_VALUE;
       }
     }
-    return (long) LISTING_COST * countRanks(ranks);
+    int mappingCost = column.documents().isSingleValued() ? 0 : MAPPING_COST;
+    return (long) (LISTING_COST + mappingCost) * countRanks(ranks);
   }
 
   /** Assumes an even spread. */

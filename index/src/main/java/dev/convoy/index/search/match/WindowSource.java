@@ -54,11 +54,9 @@ final class WindowSource implements DocumentSource {
   public int readBatch(int[] docs, int maxCount) throws IOException {
     int count = 0;
     while (count == 0 && (nextWord < wordCount || loadWindow())) {
-      for (;
-          nextWord < wordCount && count + Long.bitCount(words[nextWord]) <= maxCount;
-          nextWord++) {
-        count = Words.appendDocuments(words[nextWord], base + (nextWord << 6), docs, count);
-      }
+      int start = nextWord;
+      nextWord = Words.findBatchEnd(words, start, wordCount, maxCount);
+      count = Words.appendDocuments(words, start, nextWord, base, docs, 0);
     }
     return count;
   }

@@ -2,6 +2,7 @@ package dev.convoy.index.search.match;
 
 import dev.convoy.index.engine.column.LongArray;
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Operations on the bit sets of {@link DocumentBits}. */
@@ -45,10 +46,42 @@ final class Words {
   }
 
   /**
-   * Appends the documents of one word, whose first bit is {@code base}. Returns the new count. It
-   * may overwrite later elements.
+   * Returns the end of the longest run of words from {@code fromWord} on with {@code maxCount} bits
+   * at most.
    */
-  static int appendDocuments(long word, int base, int[] docs, int count) {
+  static int findBatchEnd(long[] words, int fromWord, int toWord, int maxCount) {
+    int count = 0;
+    for (int word = fromWord; word < toWord; word++) {
+      count += Long.bitCount(words[word]);
+      if (count > maxCount) {
+        return word;
+      }
+    }
+    return toWord;
+  }
+
+  /**
+   * Appends the documents of some words of a bit set whose first bit is {@code base}. Returns the
+   * new count. It may overwrite later elements.
+   */
+  static int appendDocuments(
+      long[] words, int fromWord, int toWord, int base, int[] docs, int count) {
+    int newCount = count;
+    for (int start = fromWord; start < toWord; start += Long.SIZE) {
+      // A mask of the words that are not zero skips the others without an unpredictable branch.
+      long nonzero = 0;
+      for (int word = Math.min(toWord, start + Long.SIZE) - 1; word >= start; word--) {
+        nonzero = nonzero << 1 | (words[word] | -words[word]) >>> 63;
+      }
+      for (; nonzero != 0; nonzero &= nonzero - 1) {
+        int word = start + Long.numberOfTrailingZeros(nonzero);
+        newCount = appendWord(words[word], base + (word << 6), docs, newCount);
+      }
+    }
+    return newCount;
+  }
+
+  private static int appendWord(long word, int base, int[] docs, int count) {
     int end = count + Long.bitCount(word);
     long bits = word;
     // Four at a time, with up to three spare elements, the number of iterations is more
@@ -74,12 +107,10 @@ final class Words {
   /** Clears the bits of the documents that {@code filter} rejects. Overwrites {@code docs}. */
   static void applyFilter(DocumentFilter filter, int base, long[] words, int wordCount, int[] docs)
       throws IOException {
-    for (int word = 0; word < wordCount; ) {
-      int count = 0;
-      for (; word < wordCount && count <= docs.length - Long.SIZE; word++) {
-        count = appendDocuments(words[word], base + (word << 6), docs, count);
-        words[word] = 0;
-      }
+    for (int start = 0, end; start < wordCount; start = end) {
+      end = findBatchEnd(words, start, wordCount, docs.length);
+      int count = appendDocuments(words, start, end, base, docs, 0);
+      Arrays.fill(words, start, end, 0);
       setDocuments(docs, 0, count == 0 ? 0 : filter.retainMatches(docs, count), base, words);
     }
   }
