@@ -13,8 +13,8 @@ public final class PatternQuery extends AutomatonQuery {
   private final byte[] literal;
 
   /** {@code literal} may be empty. It only saves work, so equality ignores it. */
-  PatternQuery(Term description, Automaton automaton, String literal) {
-    super(description, automaton);
+  PatternQuery(Term description, Automaton automaton, boolean isBinary, String literal) {
+    super(description, automaton, isBinary);
     this.literal = literal.getBytes(StandardCharsets.UTF_8);
   }
 

@@ -73,17 +73,22 @@ record TermCodec(MappedField field) {
 
   /**
    * {@code automaton} is deterministic, and accepts normalized values that contain {@code literal}.
+   * It reads their UTF-8 bytes if {@code isBinary}, and otherwise their code points.
    */
-  Query createPattern(String description, Automaton automaton, String literal) {
+  Query createPattern(String description, Automaton automaton, boolean isBinary, String literal) {
     Automaton terms =
         field.conversion() instanceof Conversion.Flattened flattened
             ? Operations.determinize(
                 Operations.concatenate(
-                    List.of(Automata.makeString(flattened.toTerm("")), automaton)),
+                    List.of(
+                        isBinary
+                            ? Automata.makeBinary(new BytesRef(flattened.toTerm("")))
+                            : Automata.makeString(flattened.toTerm("")),
+                        automaton)),
                 Operations.DEFAULT_DETERMINIZE_WORK_LIMIT)
             : automaton;
     return applyConstant(
-        new PatternQuery(new Term(field.columnName(), description), terms, literal));
+        new PatternQuery(new Term(field.columnName(), description), terms, isBinary, literal));
   }
 
   private String toTerm(String value) {

@@ -226,7 +226,10 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
     String normalized = codec.normalize(text);
     return size.addQuery(
         codec.createPattern(
-            operation + ":" + text, compiler.apply(normalized), literalFinder.apply(normalized)));
+            operation + ":" + text,
+            compiler.apply(normalized),
+            /* isBinary= */ false,
+            literalFinder.apply(normalized)));
   }
 
   /** Returns null for an unmapped field. Throws if the field's values are not indexed. */
@@ -391,23 +394,28 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
     if (!ignoreCase && LITERAL_PREFIX.matcher(pattern).matches()) {
       return size.addQuery(codec.createPrefix(pattern.substring(0, pattern.length() - 1)));
     }
+    String normalized = codec.normalize(pattern);
+    // Between ASCII characters, * may match any bytes, which saves the states that decode UTF-8.
+    boolean isBinary =
+        !ignoreCase && normalized.chars().allMatch(unit -> unit < 0x80 && unit != '?');
     return size.addQuery(
         codec.createPattern(
             pattern,
-            compileAutomaton(codec.normalize(pattern), ignoreCase),
-            ignoreCase ? "" : PatternQuery.findLiteral(codec.normalize(pattern))));
+            compileAutomaton(normalized, ignoreCase, isBinary),
+            isBinary,
+            ignoreCase ? "" : PatternQuery.findLiteral(normalized)));
   }
 
   static String escapeWildcards(String text) {
     return text.replace("\\", "\\\\").replace("*", "\\*").replace("?", "\\?");
   }
 
-  private static Automaton compileAutomaton(String pattern, boolean ignoreCase) {
+  private static Automaton compileAutomaton(String pattern, boolean ignoreCase, boolean isBinary) {
     List<Automaton> parts = new ArrayList<>(List.of(Automata.makeEmptyString()));
     int[] codePoints = pattern.codePoints().toArray();
     for (int i = 0; i < codePoints.length; i++) {
       switch (codePoints[i]) {
-        case '*' -> parts.add(Automata.makeAnyString());
+        case '*' -> parts.add(isBinary ? Automata.makeAnyBinary() : Automata.makeAnyString());
         case '?' -> parts.add(Automata.makeAnyChar());
         default -> {
           boolean isEscape = codePoints[i] == '\\' && i + 1 < codePoints.length;
