@@ -103,6 +103,7 @@ The [manual](../README.md#manual) describes today's.
 | [read-coordination](read-coordination.md) | Choosing copies, and surviving slow ones |
 | [block-engine](block-engine.md) | Bit sets, flat aggregations, slices and the result cache |
 | [fresh-shapes](fresh-shapes.md) | Speed on query shapes that nobody tuned |
+| [column-sketches](column-sketches.md) | Dense filters and top hits on sorted segments |
 | [shedding-reads](shedding-reads.md) | When a node refuses reads, and how they move to less loaded copies |
 | [search-scheduling](search-scheduling.md) | Cheap searches beside expensive ones |
 | [field-resolution](field-resolution.md) | Generations with different mappings |

@@ -107,5 +107,5 @@ By itself, the result cache took a timeline by type from 6.0 to 3.1 ms, and hour
 
 A node caches the aggregations of each flushed, unchanged shard, and each segment's match counts for `track_total_hits`. The key ignores a range on `@timestamp`
 as far as it covers the shard, so a sliding window reuses every generation but the first and the last. Aggregations that mention `now` are not cached.
-`request_cache=false` bypasses both caches. A node also keeps merged term dictionaries, hashes of terms, offsets of arrays and bit sets of deletions, which no request
+`request_cache=false` bypasses both caches. A node also keeps merged term dictionaries, hashes of terms, offsets of arrays, [column sketches](column-sketches.md) and bit sets of deletions, which no request
 turns off. All share [one limit](../docs/limits.md#heap-budgets), last at most an hour, and never outlive a compaction or the removal of their shard.

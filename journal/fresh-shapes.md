@@ -33,7 +33,7 @@ The main job's searches did not change: `SearchBenchmark` took 122-150 us of CPU
 The last page of a `composite` resolved all terms, so its heap was unbounded. `CompositeMemoryTest` now pages a million shipments within 12 MiB.
 I dropped a sort by an array from the orders, because OpenSearch's answer was wrong.
 
-**Still slower.**
+**Still slower.** [Column sketches](column-sketches.md) later addressed the second and third.
 
 - Ranking by several frequent words in sealed files takes up to 2.5 times as long as on a force-merged index, whose postings carry score bounds by block.
 - A count over three unselective ranges decodes each column: 17-25 ms against 7-11.

@@ -33,7 +33,7 @@ import tools.jackson.databind.JsonNode;
 /** Compares the plans that only large segments use, such as column sketches, with a linear scan. */
 final class LargeSegmentSearchTest {
   private static final int DOCUMENT_COUNT = 100_003;
-  private static final int SEARCH_COUNT = 300;
+  private static final int SEARCH_COUNT = 600;
   private static final int HIT_COUNT = 10;
   private static final String MAPPING =
       """
@@ -90,7 +90,7 @@ final class LargeSegmentSearchTest {
   @ValueSource(strings = {"unsealed", "sorted"})
   void constantScoresRankAsTheThresholdRises(String state) throws IOException {
     try (SearchableShard shard = createShard(state)) {
-      for (int index = 0; index < SEARCH_COUNT / 4; index++) {
+      for (int index = 0; index < SEARCH_COUNT / 8; index++) {
         List<String> alternatives = new ArrayList<>();
         ToIntFunction<Event> score = _ -> 0;
         for (int count = random.nextInt(2, 12); count > 0; count--) {

@@ -22,7 +22,7 @@ import org.apache.lucene.util.packed.PackedInts;
  */
 final class ColumnSketch {
   /** Building a sketch costs as much as scanning its column this many times. */
-  static final int BUILD_COST_PER_DOCUMENT = 8;
+  static final int BUILD_COST_PER_DOCUMENT = 16;
 
   private static final int MAX_BIN_COUNT = 1 << Byte.SIZE;
   private static final int SAMPLES_PER_BIN = 16;
@@ -34,7 +34,10 @@ final class ColumnSketch {
   private static final int WORD_COST_DIVISOR = 6;
 
   /** Testing a document of a partly matched bin, in scanned values. */
-  private static final int TEST_COST = 12;
+  private static final int TEST_COST = 64;
+
+  /** A sealed column's value takes one load from the page pool, without a block header. */
+  private static final int SEALED_TEST_COST = 16;
 
   private static final long[] ALL_CANDIDATES =
       Arrays.stream(Words.createWindow()).map(_ -> -1).toArray();
@@ -169,8 +172,10 @@ final class ColumnSketch {
     /** Returns the cost of the bits of {@code range}, in scanned values. */
     long estimateCost(SegmentRange range) {
       long passCount = (wholeBins.size() + partialBins.size() + 2L) * planes.length;
+      LeafReader reader = range.leaf().reader();
+      int testCost = ColumnValues.isSealed(reader) ? SEALED_TEST_COST : TEST_COST;
       return passCount * range.getSize() / (Long.SIZE * WORD_COST_DIVISOR)
-          + TEST_COST * testedCount * range.getSize() / range.leaf().reader().maxDoc();
+          + testCost * testedCount * range.getSize() / reader.maxDoc();
     }
 
     /** {@code filter} applies the predicate of this selection to the column. */
