@@ -112,10 +112,37 @@ The start is therefore still linear: the last copy serves 11-20 s after the node
 Five more kills of home shared their four cores with a benchmark, and the last one also with the simulator. A follower acknowledged after 16.9, 17.0, 19.2, 19.4 and 20.4 s, and creates with ids up to 2.2 s later.
 Reads were complete 26, 23, 29, 60 and 126 s after home answered HTTP. That growth was not separated from the competing load. No answer was wrong.
 
+## The work of a new epoch
+
+Two more switchovers on four cores had stalled writes for 3.5 and 3.6 s, and fresh searches for 7.0 and 8.4 s. Profiles of the same benchmark, with all three regions on two cores, led to three changes.
+
+| Change | CPU seconds before | After |
+|---|---|---|
+| A new epoch makes `CompactionQueue` visit only the copies that had work at their last visit, instead of all. Passes in the 40 s from a switchover, per node | 0.66-0.78 (one run) | 0.13-0.33 (three runs), which is mostly the visits of active copies |
+| `Generations.mergeWindow` compares two windows before it looks a generation up | 1.2 of the new leader's controller thread, with 4,000 unfrozen generations | Not measured: no later run had such windows |
+| `Generations.enterAdopted` starts at the first adopted generation | 0.8 and 1.3 in merges that adopted generations of the 400 streams | Not measured |
+
+The first guess was that the scan only costs CPU time. It also held a lock that the node's next cluster state waited for ([passes-1](bugs/passes-1-compaction-passes-block-cluster-state.md)).
+After a clean restart of all regions with 74,000 copies each, reads were complete everywhere after 271 s before that fix and 201 s with it, and the worst catalog staleness fell from 67 to 18 s (one run each).
+
+**No shorter switchover was shown.** The two cores were about 90% busy in each run, a fifth of that in the JIT compiler, and the state of the cluster mattered more than the build:
+
+| Run | Build | Write stall without ids, s | Longest stall of fresh searches, s |
+|---|---|---|---|
+| 10 minutes after the last promotion | With the first two changes | 6.1 | 8.9 |
+| 45 s after another switchover | The same | 10.9 | 15.9 |
+| After another switchover, 7 minutes after a restart | The same | 18.8 | 45.4 |
+| The same | Before | 19.4 | 51.3 |
+
+**Starved regions can keep deposing each other.** A switchover with ten unfrozen generations per stream, made before these changes, began a series of 15 promotions in 20 minutes, which two restarts prolonged. Five came with the fix of passes-1.
+A new leader merges its members' catalogs on the thread that renews its lease. That took about 2.5 CPU seconds, and the thread got about a seventh of a core, so the 15 s lease probably ended meanwhile. Each promotion then added 400 generations
+to the next merge, and nothing freezes while reads are incomplete. The series ended by itself. A merge in bounded batches, or an election delay that grows with recent promotions, was not built.
+
 ## What remains in proportion to the history
 
 - A node's start opens each of its copies, and counts the votes for those that it leads.
-- After a change of epoch, a node's compaction scheduler visits every copy, in about 1 s for 70,000. Two more switchovers with 70,000 copies per node stalled writes for 3.5 and 3.6 s, and fresh searches for 7.0 and 8.4 s.
+- After a change of role, the controller recomputes every retention deadline (0.3-0.4 CPU seconds for 73,000 indices), and the first searches rebuild their sets of idle shards (0.2 s per node).
+- After a rollover, the first create with an id decodes every generation of its stream. After a promotion that took 0.6-0.7 s for 400 streams.
 - The merge of a report walks the list of a stream's generations.
 - `accept_loss` unfreezes every generation.
 

@@ -7,4 +7,5 @@ Status: fixed
 - **Trace.** A start activates every copy, so a pass of `CompactionScheduler` visited all of them and outlasted its interval of 1 s. The timer started another one regardless.
   A thread dump had 111 frames of passes on one lock. The metadata listener took that lock once per changed shard, and a node applies its next state only after its listeners.
 - **Fix.** A pass starts only after the previous one has ended, and `CompactionQueue.markChanged` takes no lock.
+- **Effect.** [One restart with each build](../frozen-generations.md#the-work-of-a-new-epoch) is measured.
 - **Test.** `CompactionQueueTest.changeDuringAVisitNeitherWaitsForItNorIsLost`. No test covers the limit of one pass.
