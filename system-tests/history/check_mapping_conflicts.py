@@ -42,8 +42,13 @@ if OLD_LAUNCHER == NEW_LAUNCHER:
         "scaled": ({"type": "scaled_float", "scaling_factor": 100}, [1.25]),
         "half": ({"type": "half_float"}, [0.5]),
         "binary": ({"type": "binary"}, ["QUJD"]),
-        "flattened": ({"type": "flattened"}, [{"k": "x", "a": {"b": 1}}, {"c": 1, "c.d": 2}, {"": 1, "a..b": 2}]),
+        "flattened": ({"type": "flattened"}, [{"k": "x", "a": {"b": 1}}, {"c": 1, "c.d": 2}, {"a..b": 2}]),
         "nested": ({"type": "nested"}, [[{"k": 1}, {"k": 2}]]),
+        "nanos": ({"type": "date_nanos"}, ["2027-01-02T00:00:00.123456789Z"]),
+        "constant": ({"type": "constant_keyword", "value": "5"}, ["5"]),
+        "folded": ({"type": "keyword", "normalizer": "lowercase"}, ["Heavy"]),
+        "unsigned": ({"type": "unsigned_long"}, [2 ** 64 - 1]),
+        "alias": ({"type": "alias", "path": "side"}, []),
     }
 PAIRS = {f"f_{former}_{later}": (former, later) for former, later in itertools.permutations(FIELDS, 2)}
 TARGETS = ("orders", "ev-1")
@@ -55,7 +60,8 @@ def write_documents(port: int, side: int) -> dict[str, Any]:
     sources = {f"{side}-{field}-{number}": {"@timestamp": 1799020800000, "side": side, field: value, "last": number}
                for field, pair in PAIRS.items() for number, value in enumerate(FIELDS[pair[side]][1])}
     for target in TARGETS:
-        call_api(port, "PUT", f"/{target}/_mapping", {"properties": {field: FIELDS[pair[side]][0] for field, pair in PAIRS.items()}})
+        call_api(port, "PUT", f"/{target}/_mapping", {"properties": {
+            "side": {"type": "long"}, **{field: FIELDS[pair[side]][0] for field, pair in PAIRS.items()}}})
         body = "".join(json.dumps({"create": {"_id": key}}) + "\n" + json.dumps(source) + "\n" for key, source in sources.items())
         errors = [item for item in call_api(port, "POST", f"/{target}/_bulk", body)["items"] if item["create"]["status"] != 201]
         if errors:

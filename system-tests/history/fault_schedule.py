@@ -19,6 +19,8 @@ REGION_FAULTS = ("switchover", "failover", "double_failover", "restart_region", 
 # These run only if --faults names them. restore_region needs a failover group, and the other two need three nodes.
 DISK_FAULTS = ("restore_region", "restore_node", "erase_node")
 RECOVERY_TIMEOUT_SECONDS = 120
+# A new search replica waits while its only possible node is impaired, which lasts about 150 s after a second throttling.
+GREEN_TIMEOUT_SECONDS = 240
 ACCEPT_LOSS_DELAY_SECONDS = 20
 
 
@@ -150,8 +152,11 @@ class FaultSchedule:
 
     def wait_for_green(self, region):
         ports = [node["port"] for node in self.nodes if node["region"] == region]
-        wait_until(lambda: all(send_request(port, "GET", "/_cluster/health/*")[1].get("status") == "green" for port in ports),
-                   RECOVERY_TIMEOUT_SECONDS, f"the shards of {region} are green")
+        if not wait_until(lambda: all(send_request(port, "GET", "/_cluster/health/*")[1].get("status") == "green" for port in ports),
+                          GREEN_TIMEOUT_SECONDS):
+            copies = [copy for copy in send_request(ports[0], "GET", "/_cat/shards?format=json")[1] if copy["state"] != "STARTED"]
+            health = [send_request(port, "GET", "/_cluster/health/*")[1] for port in ports]
+            raise RuntimeError(f"{region} is not green after {GREEN_TIMEOUT_SECONDS} s: {copies} {health}")
 
     def replace_node_disk(self, name):
         """Replaces one disk of a green region, so that the other voters hold every write. The first restore_node only saves a disk."""
