@@ -176,8 +176,20 @@ class FaultSchedule:
             self.cluster.erase_data(node["name"])
             self.cluster.run_command("start", node["name"])
 
+    def kill_followed_leader(self, leader):
+        """Kills the leader once one follower has every write. The other has been cut off, and may still be rebuilding its copies."""
+        current, lagging = self.generator.sample([region for region in self.regions if region != leader], 2)
+        self.run_commands([("partition", lagging, region) for region in (leader, current)])
+        time.sleep(self.generator.choice([0, 20]))
+        with self.suspend_writes():
+            wait_until(lambda: send_request(self.cluster.get_port(current), "GET", "/*/_count?max_staleness=0")[0] == 200,
+                       RECOVERY_TIMEOUT_SECONDS, f"{current} has every write")
+            self.cluster.run_command("heal")
+            time.sleep(self.generator.uniform(0, 3))
+            self.cluster.run_command("kill", leader)
+
     def restore_region(self):
-        """Alternates between a backup and its restore. The other regions hold every acknowledged write, so none may be lost."""
+        """Alternates between a backup and its restore. Another region holds every acknowledged write, so none may be lost."""
         leader = self.wait_for_convergence()
         if not self.saved_region:
             self.saved_region = self.generator.choice([leader, leader, *self.regions])
@@ -185,11 +197,15 @@ class FaultSchedule:
             return
         region, self.saved_region, self.saved_node = self.saved_region, None, None
         node = next(node for node in self.nodes if node["region"] == region)
-        if region == leader and not self.suspend_writes:
-            successor = self.generator.choice([node for node in self.nodes if node["region"] != region])
+        restores_leader = self.suspend_writes is not None and self.generator.random() < 0.6
+        if restores_leader != (region == leader):
+            successor = node if restores_leader else self.generator.choice([other for other in self.nodes if other["region"] != region])
             wait_until(lambda: self.send_operator_request(successor, "POST", "/_failover/promote") == 200,
                        RECOVERY_TIMEOUT_SECONDS, "a switchover")
-        with self.suspend_writes() if region == leader and self.suspend_writes else contextlib.nullcontext():
+            self.wait_for_convergence()
+        if restores_leader:
+            self.kill_followed_leader(region)
+        else:
             self.wait_for_convergence("*")
             self.cluster.run_command("kill", region)
         self.restore_disks(region, ".region-backup")
