@@ -177,6 +177,7 @@ The [manual](../README.md#manual) describes today's.
 | [fuzzing](fuzzing.md) | Fuzzing decoders and requests |
 | [manual-procedures-under-load](manual-procedures-under-load.md) | The runbooks under load |
 | [audit](audit.md) | A model's independent check of the promises |
+| [promises](promises.md) | The promises of 0.4.0, and a second independent check of them |
 | [test-time](test-time.md) | Running all tests from one queue |
 | [package-structure](package-structure.md) | Splitting the largest packages |
 | [manual](manual.md) | What the manual keeps, the changelog, the link check and third-party notices |

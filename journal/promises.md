@@ -6,7 +6,7 @@ The exceptions that the README and the manual state are not repeated.
 
 | Letter | Program, in `system-tests` | Planted errors that it rejected |
 |---|---|---|
-| A | `history/check_answers.py`, which this check added | PLANT_A |
+| A | `history/check_answers.py`, which this check added | 18 of 18: lost and unexpected writes and deletes, and missing hits |
 | L | `history/check_linearizability.py`, and `check_rolling_upgrade.py` | 140 of 140, and none of 20 controls |
 | H | `cases/history/history_check.py` | 22 of 22 |
 | G | `history/check_generations.py` | One bulk that was acknowledged but never sent |
@@ -48,7 +48,8 @@ The exceptions that the README and the manual state are not repeated.
 | | A displaced version goes to `convoy-conflicts`; forced promotions; a region that is rebuilt empty | | Not checked |
 | Catalog | A merge keeps both leaders' indices and documents, revives no deleted one, and shortens no retention | C | Held |
 | | A merge of conflicting mappings keeps each document, and all copies answer alike | C | Held for 462 pairs of types |
-| | Changes need a majority of clusters; requests are atomic; unfollowing and joining | | Not checked |
+| | In a group, an acknowledged change of a setting is on a majority of the clusters | A script | **Violated** while a member lacks the group: [alias-2](bugs/alias-2-member-without-group-counts-as-holder.md) |
+| | Requests are atomic; unfollowing and joining | | Not checked |
 | Undelete, snapshots | A `SUCCESS` snapshot has every earlier write, also on a follower; a deleted one leaves no object | S | Held |
 | | A restore keeps documents, ids, versions and aliases, also as the tail of an isolated leader, and for an index of 0.3.0 | A, S | Held |
 | | Snapshot policies, a restore into another cluster, and undelete without a store | | Not checked |
@@ -59,11 +60,22 @@ The exceptions that the README and the manual state are not repeated.
 
 ## Runs
 
-RUNS
+Each run had 2 to 11 minutes of faults, and up to three shared eight cores. A and L took the restores with `--faults restore_region restore_node erase_node`.
+The upgrades started from 43a9ebe2.
+
+| Commit | Runs, as regions x nodes |
+|---|---|
+| 10fdf433 | A: 1x1, 3x1, 3x3, and 3x3 with an upgrade. L: 1x3, and twice 3x1. G: 3x3. S: 3x1 |
+| f52554a1 | A: 3x1, and 1x4 |
+| 87b1eabf | A: 2x1, and 3x1 with an upgrade. L: 3x3 with an upgrade. H: 3x1 |
+| f8725d3b | A: 3x3. L: 3x1. G: 3x3. C: each once |
+| a472b6b9 | A: 3x1, with leaders restored while a follower rebuilds. S: 2x3 |
+
+Three further runs of A ended early, for the second and third causes below. The records of two were checked up to that point, and were valid.
 
 ## What the runs turned up
 
-None was a lost write or a wrong answer.
+No recorded history had a lost write or a wrong answer. The script of alias-2 came from that bug's description.
 
 | Symptom | Cause |
 |---|---|
