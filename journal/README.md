@@ -28,7 +28,7 @@ The [manual](../README.md#manual) describes today's.
 | [freshness](freshness.md) | Bounding staleness without synchronized clocks |
 | [checkpoint-tokens](checkpoint-tokens.md) | Tokens of absent indices |
 | [retention-leases](retention-leases.md) | Keeping history for a paused follower |
-| [transport](transport.md) | Connections, compression and failure detection |
+| [transport](transport.md) | Connections, compression, failure detection and reconnect storms |
 | [one-slow-node](one-slow-node.md) | Freshness, packing delays and hedges while one node is slow |
 | [packed-frames](packed-frames.md) | Fewer bytes between zones and regions |
 | [lossy-links](lossy-links.md) | Following over a link that loses packets |
@@ -62,7 +62,7 @@ The [manual](../README.md#manual) describes today's.
 | [slow-nodes](slow-nodes.md) | Moving roles away from slow nodes |
 | [primary-selection](primary-selection.md) | Selecting primaries by speed and steal |
 | [group-commit](group-commit.md) | The roofline of a primary, the rate per set, and grouped requests |
-| [cold-primaries](cold-primaries.md) | What a new primary costs, and its warm-up |
+| [cold-primaries](cold-primaries.md) | What a new primary costs, its warm-up, and restarted nodes |
 | [silent-nodes](silent-nodes.md) | Silent primaries and failed links |
 | [search-scaling](search-scaling.md) | Search replicas for the shards of busy nodes |
 | [bursts](bursts.md) | Relieving an overloaded placement group within seconds |

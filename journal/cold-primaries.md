@@ -28,3 +28,21 @@ Each column is one run, and the profile before is from a second one.
 
 - The packer at nice 5 took 50 ms per frame instead of 16, and over 250 ms at p99, which followers see as staleness. It stays an equal.
 - The guess that workers wait for the locks of idle threads was wrong: a recording of waits over 15 ms showed none.
+
+## A restarted node
+
+In the [fourth fleet run](where-the-time-goes.md), writes halved 55 s after a zone had lost its power. That was when its restarted nodes registered. Within 1 to 4 s they won the primaries of loaded sets, some before they listened for HTTP,
+and while they were catching up. The first came from primaries that were impaired by `CPU_STEAL` and had evidently had no usable backup; more followed from other nodes. On three of the new primaries, requests waited 200 to 1,100 s in sum for a worker, within about 12 s.
+The fault reproduces with few generations.
+
+`StartingNodes` now counts 60 survey rounds for each new session. Until then, no optional handover goes to that node from one that is offered 3% of the target rate or more. A drain or a failure does not wait, but prefers a warm successor.
+The count lives in the Raft leader's memory, and needs no new message. Its price is that a new leader takes all nodes of its first round for warm. New write shards ignore it, or the first nodes of a new cluster would get all primaries.
+
+Three nodes took 45,000 events/s in 33 streams with 8 older generations. One was killed, and restarted after 20 s on two cores of its own. The runs alternated, on a busy machine.
+
+| | It won its first primaries after, s | Worst p99 of 5 s from the restart on, ms | Refused events in the run |
+|---|---|---|---|
+| Before | 3-5 | 3,926, 12,427, 4,497 | 26,638, 68,477, 28,413 |
+| After | 66-68 | 276, 399, 261 | 0, 0, 0 |
+
+The first run before also had a backlog at the kill, which may account for some of its refusals.

@@ -78,6 +78,7 @@ N is the number of cores. The threads marked * are single loops or lie below the
 | `transport-metadata`* | 1 | Heartbeats, Raft, leases and the catalog's messages | No |
 | `request-worker` | N | Large or compressed bodies, large bulks, and `pretty`, `filter_path` and gzip after the first 2 ms | No |
 | `tls-handshake` | As `http` | The key exchange and signature of HTTPS connections | No |
+| `tls-transport`* | 1 | Those of connections between nodes, newest first | No |
 | `listing` | 2 | Requests that list mappings, settings, templates, policies or many copies | No |
 | `admin` | 2 | Statistics of copies, metrics | Yes |
 | `search` | N, up to 4N | Searches, gets and their responses | On page faults |

@@ -57,6 +57,40 @@ proxy's exactly. The cost is up to six sockets per peer and direction, each open
 | Closing on a request timeout | A slow search would fail every other request, and one-way messages have no timeout |
 | Ping and pong | On a saturated link the ping waits behind megabytes, so a healthy connection is closed and resends forever |
 
-The accepting end instead sends an empty frame every 500 ms in which it received any byte and sent nothing else. The
+The accepting end instead sends an empty frame every 500 ms in which it received a byte after its last write. The
 connecting end closes after 5 s without a byte following a write. Both count timer ticks and not elapsed time, so a
 process that resumes from a pause does not close all its connections.
+
+### The node that was not silent
+
+On the fleet, `_forcemerge` often failed with `no data received for 5 s`. We suspected a blocked I/O thread, but the samples showed transport threads that neither ran nor waited for a core.
+The accepting end omitted its ping in any tick in which it had written, even *before* the input. Suppose that it answers one step of `_forcemerge`, the peer's tick passes, and the next step arrives, all within one of its own ticks.
+The peer then waits for a byte, sends no ping while it waits, and closes the connection after 5 s.
+
+No local test could show it. Ticks were multiples of 500 ms of the monotonic clock, so all nodes of one machine ticked together, and no tick of one end fell inside a tick of the other. Each transport now has its own phase.
+
+| Six nodes with own phases, one of them 200 ms away, and the store paused for 7.5 s | Requests with failed shards |
+|---|---|
+| Any write of the tick suppresses the ping | 3 of 5 |
+| Only a write after the input does | 0 of 5 |
+
+A preload of 1,440 shards on three equally fast nodes did not fail in its one run without the fix: the gap between two steps was too short for a tick.
+
+## A reconnect storm
+
+[overload-3](bugs/overload-3-starved-transport-stalls-writes.md) reproduces without a cluster. One process accepts 600 TLS connections from 150 transports of another, and echoes one request a second on each.
+Nine busy loops share its one core, and it still answers every request. It is then paused once, for 7 s, so that all connections time out together.
+
+| Design | Requests answered, 30 to 58 s after the pause | Runs |
+|---|---|---|
+| Handshakes on the I/O thread, a reconnect after 50 ms | 5-6%, not rising | 2 |
+| With exponential backoff alone | 7%, not rising | 1 |
+| Backoff, and handshakes on their own thread in arrival order | 19%, not rising | 1 |
+| That thread, newest first, without backoff | All, from about 25 s on | 1 |
+| **Newest first, with backoff** | All, from about 25 s on | 2 |
+
+The order is the cure, which we had not expected. Once the queue is longer than the peers' 5 s, each handshake starts just before its peer gives up, whichever thread computes it.
+
+Backoff gains nothing here, because each attempt already lasts 5 s. It is for attempts that fail at once, as with a refused certificate or feature level: those fall from 20 a second to about 0.4 (calculated).
+The delay doubles from 50 ms to 3.2 s, and only while the peer accepts sockets and completes no handshake. A refused or unanswered connect resets it, as does a completed handshake in either direction, so a restart or a healed partition waits no longer than before.
+A longer handshake timeout was not tried: it would also delay the failure of requests to a node that has lost its power.

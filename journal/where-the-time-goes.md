@@ -220,6 +220,10 @@ While only the driver with 168 generations ran, at a quarter of the load, p99 wa
 
 The preload took ten minutes. The run cost 188 core-hours.
 
+Traced afterwards: item 5 was [a missing ping](transport.md#the-node-that-was-not-silent), and writes halved after the power loss because [restarted nodes took primaries](cold-primaries.md#a-restarted-node).
+About two minutes of the preload were waits for one or two followers' nodes, so the driver now waits for followers only in its last round of sealing. Six equal local nodes gained nothing from that (124 s before, 130 after, one run each).
+Their profile had no cheap target: compiling took 38% of a node's CPU time, and the virtual threads, mostly in the S3 client, 17%.
+
 ## Fifth run: 200 + 60 + 60 nodes, with followers of 4 cores
 
 The questions: with the [fixed pings](bugs/overload-3-starved-transport-stalls-writes.md), shed reads and followers of the size that the manual recommends, does the brief's load stay inside the latency limits on 200 home nodes?

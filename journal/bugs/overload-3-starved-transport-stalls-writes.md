@@ -5,6 +5,9 @@ Status: suspected
 - **Found by** one run of three regions of 60 nodes, with TLS and more searches than they could answer. Kind: stall. The promoted region acknowledged no write during the last 25 s of the load, and resumed after it.
 - **Trace.** For nine minutes, from before the promotion, one node's transport thread ran on 0.08-0.16 cores and waited for a core for 0.77-0.88 of the time. A second node was similar. Surveys listed both as unreachable.
   The first logged `SSLProtocolException: Unexpected exception` throughout, which the JDK throws for a peer's plaintext alert during the handshake. Some of its elections took from the promotion until the load ended, so their tail recoveries failed with `not ready`.
-- **Suspected cause.** A peer gives a connection up after 5 s of silence and opens another after 50 ms. Each attempt costs the starved thread a handshake, and bulks wait for the primaries of that node. The logs do not show which primaries they waited for.
-- **Possible fixes.** Exponential backoff between attempts, and handshakes on another thread, as for HTTP. Searches have since got their own transport threads. In the next run, one driver's writes still fell to 3% of their rate for 5 s, after home's return.
-- **Test.** None.
+- **Seen again** in the next run, after home's return from a partition: all four drivers fell to 1-6% of their rate for 5 s, and stayed at about a third. One node's transport thread waited for a core for 0.8-0.95 of the time.
+  Four nodes whose probes of it timed out were impaired by `FAILED_LINK`, which added elections.
+- **One cause, reproduced and fixed.** Once a starved node's connections have timed out together, their handshakes queue for longer than the peers wait, and [none completes](../transport.md#a-reconnect-storm). The node answered 5% of its requests
+  for as long as the test ran. Handshakes now run on their own thread, newest first, and it recovers in about 25 s. Failed handshakes also back off, and a few peers that miss a busy node are not impaired.
+- **Why it is still listed.** That reproduction has the transport alone. No whole region has been shown to keep acknowledging under such an overload, and a bulk still waits for a saturated primary.
+- **Tests.** `HandshakeExecutorTest`, `TransportSecurityTest.verifiesCertificatesOutsideTheIoThreads`, `NettyTransportTest.backsOffFromFailedHandshakesUntilThePeerConnects` and `ImpairmentDetectorTest.busyNodeThatAFewNodesMissIsImpairedAlone`.
