@@ -21,6 +21,10 @@ about 1.5 times the latencies of a quiet machine. Each row compares a version wi
 
 Over all 166 shapes of four data sets, the geometric mean went from 3.50 to 3.41 unsealed, 3.71 to 3.56 sealed and 5.51 to 5.15 sorted, in one run before the last two cost constants were set.
 
+One run of `compare.py` followed, on two cores at a load average above 100, with caches off and 3 s of warm-up. It had three of the playback shapes above, the alert and the three metrics shapes, unsealed and sorted.
+All answers equalled OpenSearch's, and none was over 1.2 times and 2 ms slower. The closest were three thresholds unsealed (8.8 ms against 7.8), scored labels sorted (7.2 against 6.7) and slow samples unsealed (14.4 against 14.0).
+The load slowed OpenSearch too, so a quiet machine may judge these differently. The status count and the sparse sort were measured only in-process.
+
 ## The sketch
 
 A sample divides a column into at most 255 bins of about equal size, and a frequent value gets its own. The bin of each document is stored as up to eight bit planes, so it takes at most a byte.
