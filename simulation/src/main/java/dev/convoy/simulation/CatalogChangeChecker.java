@@ -211,7 +211,8 @@ final class CatalogChangeChecker {
       Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
           !write.isCommitted().getAsBoolean()
               || write.isDestroyed().getAsBoolean()
-              || appliedChanges.stream().anyMatch(applied -> deletes(applied, write))
+              || appliedChanges.stream()
+                  .anyMatch(applied -> deletes(applied, write) || deletesForgotten(applied, write))
               || holdsDocument(world.findLeader(), _ -> true, write.documentId()),
           () -> "no later deletion explains the loss of " + write.documentId());
     }
@@ -221,6 +222,19 @@ final class CatalogChangeChecker {
   private static boolean deletes(AppliedChange applied, Write write) {
     return reverses(applied, write.existence())
         && applied.getBranch().compareTo(write.existence().getBranch()) >= 0;
+  }
+
+  /**
+   * Returns whether the cluster that logged {@code write} was restored, and then deleted its
+   * target. That deletion is the later one, although the forgotten branch can have the higher
+   * number.
+   */
+  private boolean deletesForgotten(AppliedChange applied, Write write) {
+    ClusterInfo writer = write.existence().leader();
+    return reverses(applied, write.existence())
+        && applied.leader().getName().equals(writer.getName())
+        && !applied.leader().getUuid().equals(writer.getUuid())
+        && writes.subList(0, applied.earlierWriteCount()).contains(write);
   }
 
   private static boolean reverses(AppliedChange first, AppliedChange second) {
