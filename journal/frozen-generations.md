@@ -76,6 +76,12 @@ A former leader whose rollback outlasted the time between two unfreezes therefor
 
 The backups of a shard whose primary does confirm still lose a diverged rebuild at each unfreeze, as an upload does. Both resume at their last chunk, so they make progress.
 
+The run that showed this, `check_linearizability.py --regions 3 --nodes 1 --freeze --compaction --processes 2 --seed 157005`, passed once before the change. After it, three runs passed, with at most four rebuilds
+of a shard. One did not converge: on two cores of a machine with a load above 100, the former leader's copies of one generation stayed stale for 100 s. Its logs were not kept, so the cause is unconfirmed.
+
+The likely one is the lease period of 8 s. Nothing renews a follower's lease during a rebuild once the upstream has changed its term, as each unfreeze does, and a compaction then forces another rebuild.
+In the script above, with late writes and compactions, a follower needed two to four rebuilds with a lease of 2 s, and one or two with an hour. The default period is 12 h. Renewing the lease in the new term was not built.
+
 ## Results
 
 `benchmarks/faults/measure_faults.py --nodes 1 --streams 400 --generations 168 --rate 10`. The three regions shared four cores of a machine with a load average of 100 to 200,

@@ -48,7 +48,7 @@ The exceptions that the README and the manual state are not repeated.
 | | A displaced version goes to `convoy-conflicts`; forced promotions; a region that is rebuilt empty | | Not checked |
 | Catalog | A merge keeps both leaders' indices and documents, revives no deleted one, and shortens no retention | C | Held |
 | | A merge of conflicting mappings keeps each document, and all copies answer alike | C | Held for 462 pairs of types |
-| | In a group, an acknowledged change of a setting is on a majority of the clusters | A script | **Violated** while a member lacks the group: [alias-2](bugs/alias-2-member-without-group-counts-as-holder.md) |
+| | In a group, an acknowledged change of a setting is on a majority of the clusters | A script | **Violated** while a member lacked the group: [alias-2](bugs/alias-2-member-without-group-counts-as-holder.md), since fixed |
 | | Requests are atomic; unfollowing and joining | | Not checked |
 | Undelete, snapshots | A `SUCCESS` snapshot has every earlier write, also on a follower; a deleted one leaves no object | S | Held |
 | | A restore keeps documents, ids, versions and aliases, also as the tail of an isolated leader, and for an index of 0.3.0 | A, S | Held |

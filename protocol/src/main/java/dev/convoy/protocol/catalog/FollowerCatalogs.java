@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ public final class FollowerCatalogs {
 
   private final Map<String, CatalogPoll> latestPolls = new TreeMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
+  private Set<String> groupPeers = Set.of();
   private long nextWarningNanos = Long.MIN_VALUE;
 
   /** By reader, the oldest claim that it was not given for lack of a majority. */
@@ -118,6 +120,7 @@ public final class FollowerCatalogs {
     ClusterInfo cluster = transaction.getCluster();
     transaction.setMirrorPredicate(
         (follower, origin) -> hasMirrored(transaction.getCluster(), follower, origin));
+    updateGroupPeers(transaction.getGroupPeers());
     waiters.removeIf(waiter -> completeWaiter(cluster, waiter, nowNanos));
     if (!Leadership.isLeader(cluster)) {
       return;
@@ -127,6 +130,14 @@ public final class FollowerCatalogs {
         latestPolls.remove(poll.reader());
         requestReport(transaction, poll.reader(), nowNanos);
       }
+    }
+  }
+
+  /** A new peer may have sent its latest poll before it had the group. */
+  private void updateGroupPeers(Set<String> current) {
+    if (!current.equals(groupPeers)) {
+      current.stream().filter(peer -> !groupPeers.contains(peer)).forEach(latestPolls::remove);
+      groupPeers = Set.copyOf(current);
     }
   }
 
@@ -176,12 +187,18 @@ public final class FollowerCatalogs {
   /**
    * Counts only polls of the change's epoch, so that every successor merges the change before it
    * takes writes. One that merges it afterwards may already have voided a deletion by a write.
+   *
+   * <p>The marks of a reader that skips indices cover changes whose values it lacks. It skips none
+   * once it has the group, and has applied the snapshot that it then requests.
    */
   private boolean isHeldByMajority(ClusterInfo cluster, IndexOrigin origin) {
     return isHeldByMajority(
         cluster,
         origin.getEpoch(),
-        poll -> CatalogMarks.covers(poll.request().getSeenVersionsMap(), origin));
+        poll ->
+            groupPeers.contains(poll.reader())
+                && poll.request().getKnownVersion() != 0
+                && CatalogMarks.covers(poll.request().getSeenVersionsMap(), origin));
   }
 
   private boolean isHeldByMajority(

@@ -266,6 +266,11 @@ public final class FailoverAgent {
       return false;
     }
     ClusterInfo after = transaction.getCluster();
+    if (Leadership.hasGroup(after) && LeaderDiscovery.hasSameMembers(after, message)) {
+      transaction.getGroupPeers().add(message.getCluster());
+    } else {
+      transaction.getGroupPeers().remove(message.getCluster());
+    }
     if (after.getEpoch() != before.getEpoch()
         || after.getFailover().getGroupConfirmed() != before.getFailover().getGroupConfirmed()) {
       restartTimers(nowNanos);

@@ -23,6 +23,7 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.protocol.catalog.CatalogPoll;
 import dev.convoy.protocol.catalog.FollowerCatalogs;
 import dev.convoy.protocol.controller.following.CatalogExport;
+import dev.convoy.protocol.controller.following.CatalogMirror;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Members;
@@ -761,6 +762,32 @@ class CatalogMergeTest {
   }
 
   @Test
+  void memberCountsAsAHolderOnlyWithAPollFromAfterItHasTheGroupAndItsSnapshot() {
+    CommandResult result = home.execute(Command.newBuilder().setDeleteStream("events-0"));
+    east.mirror(home);
+    setGroup(home);
+    home.update(transaction -> transaction.getGroupPeers().remove("east"));
+    var followers = new FollowerCatalogs();
+    List<Object> outcomes = new ArrayList<>();
+    followers.waitForMajority(
+        home.getState().cluster(), result, 0, () -> outcomes.add(result), outcomes::add);
+    CatalogPoll poll = createPoll("east", east);
+    CatalogRequest snapshotRequest = poll.request().toBuilder().clearKnownVersion().build();
+
+    followers.recordPoll(poll);
+    home.update(transaction -> followers.tick(transaction, 0));
+    home.update(transaction -> transaction.getGroupPeers().add("east"));
+    home.update(transaction -> followers.tick(transaction, 0));
+    followers.recordPoll(new CatalogPoll("east", FollowScope.UNLIMITED, snapshotRequest, 0));
+    home.update(transaction -> followers.tick(transaction, 0));
+    assertThat(outcomes).isEmpty();
+
+    followers.recordPoll(poll);
+    home.update(transaction -> followers.tick(transaction, 0));
+    assertThat(outcomes).containsExactly(result);
+  }
+
+  @Test
   void leaderVouchesOnlyForChangesThatAMajorityHoldsWithTheReader() {
     setGroup(home);
     var followers = new FollowerCatalogs();
@@ -825,6 +852,7 @@ class CatalogMergeTest {
   }
 
   private static void setGroup(ControllerFixture cluster) {
+    cluster.update(transaction -> transaction.getGroupPeers().addAll(List.of("east", "west")));
     cluster.execute(
         Command.newBuilder()
             .setSetFailoverGroup(
@@ -838,6 +866,7 @@ class CatalogMergeTest {
         FollowScope.UNLIMITED,
         CatalogRequest.newBuilder()
             .setEpoch(cluster.getEpoch())
+            .setKnownVersion(CatalogMirror.getAppliedVersion(cluster))
             .putAllSeenVersions(cluster.getCatalog().getSeenVersionsMap())
             .build(),
         0);

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -67,6 +68,7 @@ public final class Transaction {
   private long runningMillis;
   private boolean leaseHeld = true;
   private boolean isMerging;
+  private final Set<String> groupPeers = new TreeSet<>();
   private BiPredicate<String, IndexOrigin> isMirrored = (_, _) -> false;
 
   public Transaction(ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
@@ -132,6 +134,14 @@ public final class Transaction {
 
   public boolean isMirroredBy(String follower, IndexOrigin origin) {
     return isMirrored.test(follower, origin);
+  }
+
+  /**
+   * Returns the modifiable names of the clusters whose last message to this controller had this
+   * cluster's failover group. They are not stored.
+   */
+  public Set<String> getGroupPeers() {
+    return groupPeers;
   }
 
   public void setLeaseHeld(boolean held) {
