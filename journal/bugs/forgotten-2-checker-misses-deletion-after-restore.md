@@ -20,3 +20,4 @@ Status: dismissed
 - **Correction.** A deletion also explains a loss if the writer's own cluster made it, under another UUID, after the write in real time. With this alone, the seed passes at 10fdf433.
   Deletions by other clusters, and those before the write, are checked as before.
 - **Test.** `ForgottenBranchesTest.forgottenWriteDoesNotVoidAnIndexDeletionOfTheCurrentBoot` has the product's rule.
+- **Review.** A second model, which did not write the correction, read it against docs/catalog.md and confirmed it. It excuses only a write that precedes its own cluster's deletion in real time.
