@@ -35,12 +35,12 @@ class RuntimeRulesTest {
         .check(CLASSES);
   }
 
-  /** The log and the segments lie below the server, and each own their single threads. */
+  /** The log, the segments and the transport lie below the server, and own their single threads. */
   @Test
   void onlyNodeExecutorsCreatesPools() {
     noClasses()
         .that()
-        .haveNameNotMatching(".*\\.(NodeExecutors|FileWriteAheadLog|Segment)")
+        .haveNameNotMatching(".*\\.(NodeExecutors|FileWriteAheadLog|Segment|HandshakeExecutor)")
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(Executors.class)
