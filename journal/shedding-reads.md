@@ -74,8 +74,8 @@ The second run with G1 ended with a node reported as down during the final seali
 
 ## Search replicas
 
-A node now takes a replica if it uses under 0.6 times the busy node's CPU time: 39% beside a node at 65%, and 60% beside a saturated one. A relief takes the streams with 5% of the node's searches or more, until they have 60%.
-Shedding then gives the replica up to 95% of their searches. Only the controller's models test this (`SearchScalerTest`, `NoisyFleetTest`).
+Commit a35b4f7d let a node take a replica if it used under 0.6 times the busy node's CPU time, instead of under 40%. A relief took the streams with 5% of the node's searches or more, until they had 60%.
+It was reverted. No run had shown a gain, and in `NoisyFleetTest` 60 nodes then had 275 replicas instead of 85, each of which indexes all events of its shard. The [fifth run on many machines](where-the-time-goes.md) still had it.
 
 A replica still holds only the write shard. A voter that is asked without it must fetch its hits from older generations, so a lookup costs it little less than before.
 

@@ -23,19 +23,13 @@ import java.util.concurrent.TimeUnit;
  */
 public final class SearchScaler {
   /** A shard is worth a replica from this many searches per survey, which is about a second. */
-  private static final double MIN_SEARCH_RATE = 20;
+  private static final double MIN_SEARCH_RATE = 50;
 
   /** A replica indexes all events of its shard, so it must take a part of the node's searches. */
-  private static final double MIN_SEARCH_FRACTION = 0.05;
+  private static final double MIN_SEARCH_FRACTION = 0.15;
 
-  /** One relief takes the most searched indices, until they have this part of the searches. */
-  private static final double MAX_RELIEF_FRACTION = 0.6;
-
-  /** A node above this keeps the replicas of its shards. */
+  /** A node above this takes no replica, and keeps those of its shards. */
   private static final double MAX_IDLE_UTILIZATION = 0.4;
-
-  /** A node takes a replica if it uses less than this part of the busy node's utilization. */
-  private static final double MAX_TARGET_RATIO = 0.6;
 
   private static final double SURVEY_WEIGHT = 0.3;
   static final int MAX_REPLICAS_PER_ZONE = 4;
@@ -94,10 +88,9 @@ public final class SearchScaler {
     }
     Topology topology = transaction.getTopology();
     NodeLoads loads = transaction.getSamples().getNodeLoads();
-    double maxUtilization = MAX_TARGET_RATIO * Math.min(1, loads.getUtilization(node));
     topology.listZoneNodes(topology.getZone(node)).stream()
         .filter(target -> topology.isAvailable(target) && !nextChangeMillis.containsKey(target))
-        .filter(target -> loads.getUtilization(target) < maxUtilization)
+        .filter(target -> loads.getUtilization(target) < MAX_IDLE_UTILIZATION)
         .filter(target -> shards.stream().noneMatch(shard -> holdsCopy(shard, target)))
         .min(Comparator.comparingDouble(loads::getUtilization))
         .ifPresent(
@@ -123,26 +116,19 @@ public final class SearchScaler {
     double minRate = Math.max(MIN_SEARCH_RATE, MIN_SEARCH_FRACTION * totalRate);
     Topology topology = transaction.getTopology();
     List<ShardPlacement> shards = new ArrayList<>();
-    double reliefRate = 0;
-    for (Map.Entry<Long, Double> entry :
-        rates.entrySet().stream()
-            .filter(entry -> entry.getValue() >= minRate)
-            .sorted(Map.Entry.<Long, Double>comparingByValue().reversed())
-            .toList()) {
-      IndexInfo index = transaction.getState().findIndex(entry.getKey());
-      if (reliefRate < MAX_RELIEF_FRACTION * totalRate
-          && index != null
-          && !RunningTime.isRolledOver(index)) {
-        reliefRate += entry.getValue();
-        transaction.listShards(index).stream()
-            .filter(shard -> holdsCopy(shard, node))
-            .filter(
-                shard ->
-                    topology.countInZoneOf(node, shard.getAutomaticReplicasList())
-                        < MAX_REPLICAS_PER_ZONE)
-            .forEach(shards::add);
-      }
-    }
+    rates.forEach(
+        (uuid, rate) -> {
+          IndexInfo index = transaction.getState().findIndex(uuid);
+          if (rate >= minRate && index != null && !RunningTime.isRolledOver(index)) {
+            transaction.listShards(index).stream()
+                .filter(shard -> holdsCopy(shard, node))
+                .filter(
+                    shard ->
+                        topology.countInZoneOf(node, shard.getAutomaticReplicasList())
+                            < MAX_REPLICAS_PER_ZONE)
+                .forEach(shards::add);
+          }
+        });
     return shards;
   }
 

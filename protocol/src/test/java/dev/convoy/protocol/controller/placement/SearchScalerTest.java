@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A follower whose first stream gets all searches, each of which costs 1 ms. */
@@ -22,9 +21,6 @@ class SearchScalerTest {
   private final ControllerFixture east = new ControllerFixture("east", 18, "home");
   private int searchRatePerZone;
   private int baseCpuMillis = 200;
-
-  /** Each holder of the shard also has 100 other indices with this many searches a second. */
-  private long otherSearchRate;
 
   SearchScalerTest() {
     home.putStreamTemplate("{}");
@@ -101,26 +97,6 @@ class SearchScalerTest {
   }
 
   @Test
-  void saturatedNodeIsRelievedByAHalfLoadedOne() {
-    searchRatePerZone = 1_000;
-    baseCpuMillis = 1_000;
-    runSeconds(300);
-    assertThat(listReplicaZones()).containsExactlyInAnyOrder("zone-0", "zone-1", "zone-2");
-  }
-
-  @Test
-  void shardNeedsATwentiethOfItsNodesSearches() {
-    otherSearchRate = 15;
-    searchRatePerZone = 70;
-    runSeconds(60);
-    assertThat(listReplicaZones()).isEmpty();
-
-    searchRatePerZone = 100;
-    runSeconds(5);
-    assertThat(listReplicaZones()).hasSize(3);
-  }
-
-  @Test
   void replicasAreLimited() {
     searchRatePerZone = 100_000;
     runSeconds(300);
@@ -151,18 +127,14 @@ class SearchScalerTest {
                 ? searchRatePerZone
                     / holders.stream().map(this::getZone).filter(node.getZone()::equals).count()
                 : 0;
-        Map<Long, Long> counts = new HashMap<>(Map.of(shard.getKey().getIndexUuid(), searchCount));
-        if (shard.getVotersList().contains(node.getName())) {
-          LongStream.range(0, 100).forEach(uuid -> counts.put(uuid, otherSearchRate));
-        }
-        east.getController().recordSearches(node.getName(), counts);
-        long totalCount = counts.values().stream().mapToLong(Long::longValue).sum();
+        east.getController()
+            .recordSearches(node.getName(), Map.of(shard.getKey().getIndexUuid(), searchCount));
         loads.put(
             node,
             NodeLoad.newBuilder()
                 .setIntervalMillis(1_000)
                 .setCoreCount(2)
-                .setCpuMillis(Math.min(2_000, baseCpuMillis + totalCount))
+                .setCpuMillis(Math.min(2_000, baseCpuMillis + searchCount))
                 .build());
       }
       east.update(
