@@ -226,5 +226,53 @@ Their profile had no cheap target: compiling took 38% of a node's CPU time, and 
 
 ## Fifth run: 200 + 60 + 60 nodes, with followers of 4 cores
 
-The questions: with the [fixed pings](bugs/overload-3-starved-transport-stalls-writes.md), shed reads and followers of the size that the manual recommends, does the brief's load stay inside the latency limits on 200 home nodes?
+The questions: with the [fixes of the transport](transport.md), [shed reads](shedding-reads.md) and followers of the size that the manual recommends, does the brief's load stay inside the latency limits on 200 home nodes?
 Does a promoted follower then take all writes? And what do 400 new streams, and twice the load, do?
+
+It ran once, on f0ed6681, with TLS and 168 generations in each of 400 streams. Home nodes had 2 cores, as before. The followers' cores were doubled, so **the run does not show what the changes gained by themselves.**
+It included the [lower thresholds for search replicas](shedding-reads.md#search-replicas), which were reverted afterwards. Two of the 336 machines' samples were not collected.
+
+**No answer was wrong and no search failed, in 14.7 million. Every region counted the acknowledged events** after a power loss in a zone and a failover. Of 190 million events 573,000 failed, over the warm-up and the faults; the first ones got 429.
+For the first time the whole load was taken with the whole history. **The limit for acknowledgements was missed, and the others were met only in most intervals.**
+
+| Five minutes with a rollover and sealing | Measured | Requirement |
+|---|---|---|
+| Events and searches per second | 300,000 and 25,000 | The same |
+| Acknowledgement on the nodes, p50 and p99, ms | 41, 1,033 | p99 100 |
+| On three drivers: median and worst of the 5 s p99s, ms; intervals inside the limit | 107-119, 3,100; 26-29 of 60 | |
+| Search on the nodes, p50 and p99, ms | 3.9, 39 | p99 50 |
+| On three drivers, likewise | 38-40, 89-327; 53-55 of 60 | |
+| The fourth driver, whose own sends were 21 ms late at p99: medians of acknowledgement and search, ms | 327, 139 | |
+| Staleness on all drivers, likewise | 586-609, 5,500; 48-50 of 60 | p99 1,000 |
+| 100 rollovers of each driver, all four at once, s | 0.53-0.67 | 2 for 400 |
+| CPU per event in home, east and west, us | 117, 133, 126 | |
+| Bytes per event between zones, between regions, and to and from the stores | 218, 45, 654 | |
+
+| Machines | Count | Computing: p50, p90, max | Sending | Stolen | Idle | Queued |
+|---|---|---|---|---|---|---|
+| Home primaries | 15 | 38, 41, 44 | 17 | 4 | 45 | 43 |
+| Other home nodes | 181 | 5, 12, 28 | 8 | 5 | 83 | 2 |
+| Follower nodes with written copies | 90 | 18, 23, 28 | 9 | 5 | 67 | 4 |
+| Drivers, of 8 cores | 4 | 17, 19, 19 | 13 | 18 | 51 | 6 |
+
+| Fault, at the whole load | Result | Requirement |
+|---|---|---|
+| Power loss in a zone of home, and its restart 17 s later | Writes fell to 16-34% for 10 s, and had caught up after 25 s. At 45 s they stalled again for 10 s, and bulks took up to 15 s | Nothing lost |
+| Home cut off | East acknowledged after 15-20 s. It took twice the rate until the backlog was gone, 40 s after the cut. Searches had p99s of 1-1.5 s for 15 s | The whole load within 20 s |
+| 50 to 80 s after the cut | Medians of the 5 s p99s: acknowledgement 132-186 ms, search 62-93 ms | 100 and 50 |
+| Home back after 80 s | Reads were complete within 15 s, and writes kept their rate | Nothing lost |
+
+**Twice the load** ran afterwards, with home as the leader again, but only for 45 s and into 400 new streams without history, beside the old ones. Eight drivers rose to their rate within 20 s.
+The regions took 599,000 events/s and 50,000 searches/s, and no answer was wrong in 3.75 million. 34,700 events got 429. The p99s were 1.3-1.4 s to acknowledge, 47-65 ms to search and 0.9-2.5 s of staleness.
+One stall of about 15 s set them. In the last 5 s of four drivers they were 85-343 ms, 33-83 ms and 0.6-1.2 s.
+
+### What stands in the way, worst first
+
+1. **Writes stalled for 25 s, a minute after the rollover,** with p99s up to 3.1 s. That is when sealing began. It sets the p99 of the five minutes. The samples were not broken down for that period, so sealing is only the suspect.
+2. **Each bulk waits for 12 primaries of 2 cores.** One answered in 12 ms at p50 and 140 at p99, and the slowest in 25 and 997. Their threads were queued for 43% of the time while 181 nodes idled. A lower `target_shard_write_rate` was not tried.
+3. **A zone's return stalls writes for 10 s,** although restarted nodes now get no optional handover for a minute. Not traced.
+4. **The followers are now oversized:** their busiest node computed for 28% of the time. Nodes of 2 cores would have had 56%, besides the tunnels and the host.
+5. **Virtual threads at home took 29 us per event,** a quarter of that region's time, against 1.5 on a follower. What they run was not profiled.
+
+The run cost 750 core-hours, and about 270 of them were wasted. Two machines lost their network links near the end of the first preload. Home stayed yellow, and all four drivers gave up after waiting five minutes for green.
+The streams were purged, which took under 15 s for 60,000 shards, the machines were replaced, and the preload was repeated. A driver that waits for shards instead of green health, or that resumes a preload, would have saved that.

@@ -10,4 +10,5 @@ Status: suspected
 - **One cause, reproduced and fixed.** Once a starved node's connections have timed out together, their handshakes queue for longer than the peers wait, and [none completes](../transport.md#a-reconnect-storm). The node answered 5% of its requests
   for as long as the test ran. Handshakes now run on their own thread, newest first, and it recovers in about 25 s. Failed handshakes also back off, and a few peers that miss a busy node are not impaired.
 - **Why it is still listed.** That reproduction has the transport alone. No whole region has been shown to keep acknowledging under such an overload, and a bulk still waits for a saturated primary.
+  In the [fifth run on many machines](../where-the-time-goes.md) a promoted follower kept its rate, but it had twice the cores and was not overloaded.
 - **Tests.** `HandshakeExecutorTest`, `TransportSecurityTest.verifiesCertificatesOutsideTheIoThreads`, `NettyTransportTest.backsOffFromFailedHandshakesUntilThePeerConnects` and `ImpairmentDetectorTest.busyNodeThatAFewNodesMissIsImpairedAlone`.
