@@ -263,7 +263,7 @@ For the first time the whole load was taken with the whole history. **The limit 
 | Home back after 80 s | Reads were complete within 15 s, and writes kept their rate | Nothing lost |
 
 **Twice the load** ran afterwards, with home as the leader again, but only for 45 s and into 400 new streams without history, beside the old ones. Eight drivers rose to their rate within 20 s.
-The regions took 599,000 events/s and 50,000 searches/s, and no answer was wrong in 3.75 million. 34,700 events got 429. The p99s were 1.3-1.4 s to acknowledge, 47-65 ms to search and 0.9-2.5 s of staleness.
+The regions took 599,000 events/s and 50,000 searches/s, and no answer was wrong in 3.75 million. 34,700 events failed, and the logged ones got 429. The p99s were 1.3-1.4 s to acknowledge, 47-65 ms to search and 0.9-2.5 s of staleness.
 One stall of about 15 s set them. In the last 5 s of four drivers they were 85-343 ms, 33-83 ms and 0.6-1.2 s.
 
 ### What stands in the way, worst first
@@ -274,5 +274,5 @@ One stall of about 15 s set them. In the last 5 s of four drivers they were 85-3
 4. **The followers are now oversized:** their busiest node computed for 28% of the time. Nodes of 2 cores would have had 56%, besides the tunnels and the host.
 5. **Virtual threads at home took 29 us per event,** a quarter of that region's time, against 1.5 on a follower. What they run was not profiled.
 
-The run cost 750 core-hours, and about 270 of them were wasted. Two machines lost their network links near the end of the first preload. Home stayed yellow, and all four drivers gave up after waiting five minutes for green.
-The streams were purged, which took under 15 s for 60,000 shards, the machines were replaced, and the preload was repeated. A driver that waits for shards instead of green health, or that resumes a preload, would have saved that.
+The run cost 750 core-hours, and about 260 of them were wasted. Two machines lost their network links near the end of the first preload. Home stayed yellow, and all four drivers gave up after waiting five minutes for green.
+The streams were purged, which took under 35 s for 60,000 shards, the machines were replaced, and the preload was repeated. A driver that waits for shards instead of green health, or that resumes a preload, would have saved that.
