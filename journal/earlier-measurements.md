@@ -229,3 +229,57 @@ Two regions of three four-core machines had CUBIC, an MTU of 1,500, a round trip
 
 Nine copies in three regions and 16 streams, from the table under [One machine](#one-machine): 107-124 us per event, plus 49-55 us of deferred flushes and sealing, against OpenSearch's 1,084 us.
 OpenSearch's deferred work was not counted, and the two had different rates.
+
+## Early builds of 0.4.0
+
+The manual had these figures until the final runs. "Current" is `d25e1549`.
+
+### Steady state
+
+[Whole generations](../docs/benchmark.md#steady-state) up to their seal, on three regions of three nodes and 32 EPYC cores. The commits alternated, three runs each, and no answer was wrong.
+
+```sh
+bin/convoy bench --steady-state --streams 400 --rate 100000 --generations 0 --warmup-seconds 45 --seconds 35 --search-seconds 4
+```
+
+| | Current | Before the CPU work of 0.4.0 |
+|---|---|---|
+| CPU per event, us | 198-221 | 245-257 |
+| Of that, compiler threads | 30-34 | 24-26 |
+| Fixed CPU per stream and generation, s | 0.37-0.42 | 0.42-0.45 |
+| Cross-zone bytes per event | 204-209 | 210 |
+| Sealed disk per event and copy, B | 80 | 78 |
+| p99 acknowledgement, ms | 55-77 | 62-96 |
+| p99 search, ms | 458-714 | 211-281 |
+| p99 until searchable, ms | 754-1,178 | 1,440-2,048 |
+
+The load starts at its full rate in empty generations, and its first 5 s are the slowest. All current runs therefore missed the limit for searches, and one that for visibility; in that run, 285 searches failed.
+[The journal](steady-state.md) has the profile.
+
+The following are single runs with 16 streams, a warm-up of 70 s and 40 s of load. The two of each pair ran at the same time on 16 cores each. The second pair is of an earlier build.
+
+| Workload | Events/s | CPU per event, us | Of that, compilers | p99 acknowledgement, search, ms |
+|---|---|---|---|---|
+| Reference, after two sealed generations | 40,000 | 233 | 34 | 57, 465; 304 searches failed |
+| The same with `--tls --client-ids` | 40,000 | 312 | 36 | 376, 1,480; 7 searches failed |
+| Reference | 12,000 | 365 | 100 | 39, 19 |
+| OpenSearch 3.5, segment replication | 12,000 | 1,278 | 140 | 118, 80 |
+
+The run with TLS met the limits from its 15th second on. Overloaded with 2 KB events, all 32 cores took about 45,000 a second. At 27,000, p99 acknowledgement was 57 to 343 ms per 5 s, which misses the limit.
+That run was stopped before its answers were checked. An idle data node takes [18 millicores with frozen generations, and 35 to 50 with write indices](young-and-idle-jvms.md#idle).
+
+### Query shapes
+
+The first [73 query shapes](../docs/benchmark.md#query-shapes), on an earlier build of 0.4.0, against OpenSearch 3.5. Each system had 4 cores of an AMD EPYC VM and a 3 GiB heap. The three states ran
+at the same time on separate cores, three times, with 0.2 s of timed requests per shape. All answers were equal. Ratios are times OpenSearch's speed, with the range of the runs.
+
+| | Unsealed | Sealed | Sorted |
+|---|---|---|---|
+| Geometric mean, caches off | 7.0-8.3 | 4.5-4.7 | 2.9-3.2 |
+| Geometric mean, caches on | 6.5-7.2 | 4.2-4.4 | 2.7-2.8 |
+| Throughput of 4 clients, caches off | 9.7-12.1 | 5.1-7.3 | 5.0-5.4 |
+| Throughput of 4 clients, caches on | 11.0-11.9 | 5.4-5.7 | 4.7-5.2 |
+| Shapes whose median is over 1.2 times and 2 ms slower, caches off / on | 0 / 0 | 1 / 1 | 7 / 8 |
+
+Convoy was tuned on these shapes. A later version scored 4.0, 3.4 and 3.0 on 28 [new ones](fresh-shapes.md), in one run. It can be 2 to 4 times slower than OpenSearch
+at ranking by frequent words in sealed generations, and at unselective ranges and sparse sort keys in sorted ones.

@@ -90,6 +90,10 @@ Both miss 80% and 1.2 times. A restore crosses the link twice, so its data rate 
 - **A guess for the throughput, not measured.** All eight chunks in flight are read at once and then written at once, so each direction idles half of the time. Admitting only half of them to the read would overlap the two.
 - **A guess for the latency.** The store shares the node's disk in this setup, so its writes may delay the log's fsync; a restore also syncs its downloads.
 
+**Again at a472b6b9,** with plain searches, `--megabytes 1400` and three runs after a warm-up. Snapshots used 52%, 58% and 60% of the link, and restores 67%, 71% and 71%. Anonymous memory grew by 11 MB in all.
+The p99 of bulks was 12.6 ms when quiet, 29.3 during snapshots and 29.7 during restores; that of searches was 7.3, 14.8 and 14.9. The virtual CPUs waited 115 s for the host in these 255 s, which probably raised all six.
+Overlapping the reads and the writes was not tried.
+
 ## What remains
 
 - The repository operations are not in the simulator, and have not run against Amazon S3. Virtual-hosted addressing is untested.

@@ -9,7 +9,7 @@ The goal was 0.75 times that commit's cost.
 ## The measurement
 
 `convoy bench --steady-state` takes whole generations to their seal, and fits a line through a large and a nearly empty one. [Performance](../docs/performance.md#steady-state) has the results.
-The goal is missed: `d25e1549` costs 0.82 times as much as `43a9ebe2`, by the medians of three alternating runs.
+The goal is missed: the [final runs](#final-runs) gave 0.94. Before them, `d25e1549` cost 0.82 times as much as `43a9ebe2`, by the medians of three alternating runs.
 
 | Runs in order, with a warm-up of 45 s and 35 s of load | `43a9ebe2` | `d25e1549` |
 |---|---|---|
@@ -113,3 +113,65 @@ The flush, the term directory and the seal after the load add 66 us without thei
 - The JVM's default inlining limits did not speed up the indexer: 2.74 against 2.85 us in `EngineBenchmark`, within the noise.
 - Four cores cannot warm up nine JVMs: after two minutes a search still took 2.6 ms. Profiles there must leave out the compiler threads.
 - A forced merge of a stream also reaches its empty write index, which made the backups write columns for the whole next generation. Only a profile of the benchmark showed it.
+
+## Final runs
+
+Each series had an otherwise idle virtual machine of 32 EPYC cores. No request failed, and no answer was wrong. "Withheld" is the time that the virtual CPUs waited for the host, over the whole run.
+Latencies are p99 in ms of acknowledgement, search and visibility.
+
+### Against the last release
+
+The command is that of the manual, with seeds 1 to 3. The driver of `e08524c7` ran both, alternately. Later commits changed the thresholds of automatic search replicas, a rule of the catalog and the owner of the handshake thread.
+
+| Runs in order | `43a9ebe2` | `e08524c7` |
+|---|---|---|
+| `steady_cpu_us_per_event` | 275, 291, 270 | 272, 258, 229 |
+| During the load | 191, 202, 195 | 191, 184, 166 |
+| Flush; seal, with their fixed cost | 48, 49, 45; 87, 92, 82 | 52, 47, 40; 80, 73, 68 |
+| Compiler threads | 27, 29, 26 | 38, 38, 34 |
+| A search alone, us | 776, 860, 779 | 625, 595, 483 |
+| Cores from 5 to 10 s | 18.5, 25.0, 19.6 | 23.7, 24.2, 22.4 |
+| Cores from 30 to 35 s | 17.6, 16.9, 17.1 | 13.3, 12.2, 11.3 |
+| p99 search in the first 5 s | 760, 1,782, 735 | 1,004, 1,293, 1,083 |
+| The same from 10 to 15 s | 11, 155, 13 | 53, 60, 25 |
+| The same from 30 to 35 s | 20, 14, 12 | 9, 8, 7 |
+| Latencies | 85/392/2,415; 354/1,212/4,788; 113/378/1,734 | 136/728/767; 99/962/898; 112/790/864 |
+| Cross-zone bytes | 210, 214, 209 | 210, 205, 205 |
+| Sealed bytes per copy | 78 | 80 |
+| Idle millicores | 48, 50, 47 | 54, 62, 46 |
+| Withheld, s | 79, 511, 66 | 178, 21, 20 |
+
+The ratio of the medians is 0.94, and those of the pairs are 0.99, 0.89 and 0.85. That is worse than the 0.82 of `d25e1549`, on a machine that was 9% slower for `43a9ebe2`. The new build needs 15 to 20 s to settle
+after the load starts, and the old one 5 to 10 s. In the last 5 s it takes 0.66 to 0.76 times the cores. An hour's generation would be nearer to that, but none was run, so the goal counts as missed.
+The slower start was not profiled. The first searches of sealed segments run cold code and fill caches, and the driver's searches are now queued there instead of refused.
+
+### The main job from the release archive
+
+`bench --streams 400 --rate 150000` on `a472b6b9`, three times in a row.
+
+| Run | Load, flush, seal, total in us | Latencies | Worst 5 s p99 of search | Zone and region bytes | Rollovers, ms | Withheld, s |
+|---|---|---|---|---|---|---|
+| 1 | 130, 17, 64, 211 | 46/24/266 | 54 | 200, 40 | 834 | 48 |
+| 2 | 121, 15, 68, 205 | 42/15/260 | 39 | 199, 40 | 842 | 54 |
+| 3 | 129, 16, 68, 214 | 53/22/290 | 80 | 196, 40 | 953 | 55 |
+
+### 16 streams
+
+`--steady-state --generations 0 --warmup-seconds 70 --seconds 40` on `94c9a6c6`, with 4 GiB heaps. Convoy had 12 cores and OpenSearch, with segment replication, the other 20.
+That configuration was the cheapest in [earlier runs](opensearch-comparison.md); the other three were not repeated. Each cell gives the total, the compilers' part, and the latencies.
+
+| Workload | Events/s | Convoy | OpenSearch | Withheld, s |
+|---|---|---|---|---|
+| Reference | 12,000 | 415, 141; 176/420/431 | 1,607, 135; 1,145/7,922/17,859 | 232 |
+| Reference | 12,000 | 354, 129; 82/227/441 | 1,393, 138; 449/1,290/3,340 | 10 |
+| Reference | 12,000 | 338, 120; 27/20/216 | 1,266, 137; 204/191/1,728 | 1 |
+| Client ids; TLS for Convoy | 12,000 | 448, 135; 87/378/682 | 1,607, 131; 900/4,506/15,671 | 60 |
+| Bulks of 10 | 1,200 | 2,265, 882; 24/13/194 | 13,875, 1,889; 72/27/1,426 | 7 |
+| 2 KB | 4,000 | 1,041, 308; 89/11/231 | 3,018, 543; 217/32/2,486 | 0 |
+
+OpenSearch took every event, but its searches were saturated in the two runs at 1,607 us. Without the compilers, the reference's ratio is 5.2 to 5.6. Convoy's 16 streams cross zones with 200 B per event, and OpenSearch's with 8,300 to 8,500.
+
+On `a472b6b9`, the reference and TLS with client ids ran side by side at 40,000 events/s, on 16 cores each: 337 and 402 us, or 1.19 times. The host withheld 1,470 s, a seventh of the run, and both had a backlog of searches
+(214/3,332/1,217 and 807/6,275/2,008). The run with TLS answered only 2,854 of 3,333 searches a second during the load, so the ratio is weak evidence. The pair of an earlier build gave 1.34.
+
+Events of 2 KB at 27,000 a second, 60% of an earlier build's maximum, ran alone with a warm-up of 45 s and 35 s of load: 653 us, of which the seal took 190 with its fixed cost, and latencies of 64/26/313. Only the first 5 s missed a limit, with 185 ms for searches.
