@@ -60,7 +60,7 @@ The exceptions that the README and the manual state are not repeated.
 
 ## Runs
 
-Each run had 2 to 11 minutes of faults, and up to three shared eight cores. A and L took the restores with `--faults restore_region restore_node erase_node`.
+Each run took 1 to 13 minutes, and up to three shared eight cores. A and L took the restores with `--faults restore_region restore_node erase_node`.
 The upgrades started from 43a9ebe2.
 
 | Commit | Runs, as regions x nodes |
@@ -70,6 +70,9 @@ The upgrades started from 43a9ebe2.
 | 87b1eabf | A: 2x1, and 3x1 with an upgrade. L: 3x3 with an upgrade. H: 3x1 |
 | f8725d3b | A: 3x3. L: 3x1. G: 3x3. C: each once |
 | a472b6b9 | A: 3x1, with leaders restored while a follower rebuilds. S: 2x3 |
+| f0ed6681 | A: 3x3 with an upgrade. L: 3x3. G: 3x1. H: 3x1 |
+| e08524c7 | A: 1x4. S: 3x1. P: 3,423 random searches over shards of 300,000 documents gave the answers of 10fdf433 |
+| 775c5891, the last change of code | A: 3x3 with two restored regions, and 3x1 with an upgrade. L: 3x1 with an upgrade and two restored regions. The three ran side by side, for about eight minutes |
 
 Three further runs of A ended early, for the second and third causes below. The records of two were checked up to that point, and were valid.
 

@@ -52,3 +52,14 @@ From CI's times for the other 15, each job should take 200 to 300 s, where the o
 
 From a fresh clone on two cores, beside a load average of 80 to 200, `bin/test` passed in 16:29, with 25 CPU minutes. `NoisyFleetTest` took 196 s, `DifferentialSearchTest` 105 s and `BurstDetectorTest` 62 s.
 They now run only with `--all` or by name. A second fresh clone then passed in 13:41, with 19 CPU minutes, beside a load average of 100 to 150.
+
+## The last changes
+
+The model of the [independent check](promises.md) read these two, and wrote neither.
+
+| Change | Verdict |
+|---|---|
+| `RuntimeRulesTest` exempts `HandshakeExecutor` | Confirmed. The rule has one more exception, of the same kind as the log's: the transport cannot depend on `NodeExecutors`. The class has one daemon thread and a bounded queue, and closes with its transport |
+| The fix of [alias-2](bugs/alias-2-member-without-group-counts-as-holder.md) | Confirmed, apart from [alias-3](bugs/alias-3-overtaken-poll-counts-as-holder.md). The script is unchanged. Its change got 200 and was lost in three runs before the fix, and got 503 in one run at 775c5891. The control still got 200 and kept the value. The fixtures of `CatalogMergeTest` gained the new inputs, and lost no assertion |
+
+Another model reports that it read the day's changes of `TransportSecurityTest`, `SearchSchedulerTest`, `ThreadPrioritiesTest`, `ReadCoordinatorTest` and `LookupCostTest`, and found them as strict for the new limits.
