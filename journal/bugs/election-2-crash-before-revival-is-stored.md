@@ -11,3 +11,5 @@ Status: fixed
   revival before it asks for another vote. It deletes the proposal before it takes a message from another leader of that term or a later one.
 - **Cost.** The file `raft/proposed-revival`. After such a crash the operator may have to repeat the call.
 - **Tests.** `system-tests/cases/operator/election_2_crash_before_revival_is_stored.py`, and `RaftPeerGuardTest`.
+- **A race in the script.** It once failed with R's files in place and a working cluster. It had killed S once the status showed the new term's entry, which can still be in memory.
+  Removing that entry from S's log gave the same result in 3 of 3 runs, and all three controllers then had the 30 changes, so R had nothing to abandon. The failed run's files were not kept. The script now waits until the entry is in the file.

@@ -15,6 +15,14 @@ from _revivals import get_last_index, put_templates, trust_log
 
 from common import send_request, wait_until
 
+SEGMENT_HEADER_BYTES = 8
+
+
+def has_written_entry(node, index):
+    """Returns whether the Raft log segment that begins at `index` has an entry. Ratis preallocates segments with zeros."""
+    paths = pathlib.Path(node.data_directory, "raft").rglob(f"log_inprogress_{index}")
+    return any(len(path.read_bytes().rstrip(b"\0")) > SEGMENT_HEADER_BYTES for path in paths)
+
 
 def run_steps(deployment):
     nodes = deployment.create_nodes(3, 3)
@@ -38,6 +46,8 @@ def run_steps(deployment):
     trust_log(emptied)
     trust_log(survivor)
     wait_until(lambda: get_last_index(emptied if IS_CONTROL else survivor) > base_index, 40, "the survivor wins the election")
+    # The status includes entries that are still in memory. Without this one, R wins the next election and has lost nothing.
+    wait_until(lambda: has_written_entry(survivor, base_index + 1), 20, "the survivor writes the first entry of its term")
     survivor.kill()
     if not IS_CONTROL:
         temporary_path.rmdir()
