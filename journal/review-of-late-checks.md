@@ -63,3 +63,12 @@ The model of the [independent check](promises.md) read these two, and wrote neit
 | The fix of [alias-2](bugs/alias-2-member-without-group-counts-as-holder.md) | Confirmed, apart from [alias-3](bugs/alias-3-overtaken-poll-counts-as-holder.md). The script is unchanged. Its change got 200 and was lost in three runs before the fix, and got 503 in one run at 775c5891. The control still got 200 and kept the value. The fixtures of `CatalogMergeTest` gained the new inputs, and lost no assertion |
 
 Another model reports that it read the day's changes of `TransportSecurityTest`, `SearchSchedulerTest`, `ThreadPrioritiesTest`, `ReadCoordinatorTest` and `LookupCostTest`, and found them as strict for the new limits.
+
+A third model read these two, and wrote neither.
+
+| Change | Verdict |
+|---|---|
+| The script of election-2 waits until the winner's first entry is in its log file | As strict. The assertions are unchanged, and the wait fails on its timeout |
+| `system-tests/history/checker.py` lets a `noop` with an unknown outcome take effect in a merge | Justified, but wider than needed. Such a `noop` has no end, so it may apply after writes of later stable periods, and could hide a lost update or delete of its id. Updates with an unknown outcome already had that gap. Both should end at the next stable period |
+
+The changes to the fixture of `CatalogMergeTest` and to `check_mapping_conflicts.py` were also read by a model that did not write them. They remove no assertion.
