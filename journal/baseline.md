@@ -58,3 +58,33 @@ All nine nodes on one 8-core machine, 16 streams, 20,000 events/s, two runs alte
 
 Client ids are the worst gap in bytes: about 50 B on each of eight crossings, for 16 B of entropy. The 2 KB runs are missing:
 in 4 of these 20 starts a node exited during startup, and its log was not kept. TLS was not measured.
+
+## Against the final build
+
+`4b4eff04` alternated with `775c5891`, from its release archive, on an idle machine of 32 EPYC cores. The new driver ran both, with seeds 1 to 3, and the baseline got a copy of `bin/fixed-heap.options`.
+
+```sh
+bin/convoy bench --streams 400 --rate 150000 --preload 300000 --warmup-seconds 40 --seconds 25 --search-seconds 2 --checkout DIRECTORY
+```
+
+| Runs in order | `4b4eff04` | `775c5891` |
+|---|---|---|
+| CPU per event under load, us | 122, -, 115 | 131, 133, 132 |
+| Deferred flush | 23, -, 22 | 39, 35, 35 |
+| Seal, which the baseline lacks | 4, -, 4 | 90, 88, 88 |
+| Total | 149, -, 140 | 260, 255, 254 |
+| CPU per search in the 2 s after the load, with background work | 543, -, 549 | 1,090, 1,122, 1,108 |
+| Cross-zone bytes | 254, -, 253 | 210, 219, 211 |
+| Cross-region bytes | 69, -, 69 | 41, 40, 41 |
+| Disk per event and copy at the end, B | 112, -, 113 | 75, 75, 75 |
+| p99 acknowledgement, ms | 173, -, 42 | 60, 62, 69 |
+| p99 search, ms | 21, -, 15 | 19, 21, 24 |
+| p99 until searchable, ms | 286, -, 330 | 318, 352, 390 |
+| 400 rollovers, ms | 543, -, 291 | 905, 897, 1,144 |
+| Time that the virtual CPUs waited for the host, s | 75, 34, 17 | 6, 13, 21 |
+
+The baseline's second run has no result: one of its nodes was silent for 5 s during the final flush, which then failed. Its load had taken 17.4 to 20.0 cores, like the other two. It was not repeated.
+In the other five runs no request failed, and none of 712,500 answers each was wrong.
+
+**The final build takes more CPU than the baseline on this job:** 1.1 times under load, and 1.8 times in all. It sends a fifth fewer bytes and keeps a third less on disk. A run of 25 s with a rollover charges the fixed cost of 400 generations
+and their seal to few events; with 60 s and a larger preload, the total is [205 to 214 us](steady-state.md#the-main-job-from-the-release-archive). The gap under load was not profiled.
