@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.convoy</groupId>
     <artifactId>convoy</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.4.1-SNAPSHOT</version>
   </parent>
   <artifactId>convoy-cli</artifactId>
   <description>Launcher, local cluster, link emulator and benchmark</description>

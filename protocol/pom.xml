@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.convoy</groupId>
     <artifactId>convoy</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.4.1-SNAPSHOT</version>
   </parent>
   <artifactId>convoy-protocol</artifactId>
   <description>Replication, following, controller and failover as I/O-free state machines</description>

@@ -16,7 +16,8 @@ MAVEN_ENVIRONMENT = {"MAVEN_OPTS": f"{C1_OPTION} {os.environ.get('MAVEN_OPTS', '
 CLASS_PATH_FILE = "target/test-class-path.txt"
 SOURCES_PATH = TARGET_DIRECTORY / "built-sources.json"
 # Scripts read the launcher of each of these releases from an environment variable.
-RELEASE_COMMITS = {"CONVOY_PREVIOUS": "e5a97df", "CONVOY_LAST_RELEASE": "034bf420", "CONVOY_LEVEL_3_RELEASE": "43a9ebe2"}
+RELEASE_COMMITS = {"CONVOY_PREVIOUS": "e5a97df", "CONVOY_LAST_RELEASE": "034bf420", "CONVOY_LEVEL_3_RELEASE": "43a9ebe2",
+                   "CONVOY_LEVEL_4_RELEASE": "9377aa91"}
 MISSING_COMMIT_STATUS = 3
 
 

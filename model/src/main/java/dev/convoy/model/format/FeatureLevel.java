@@ -14,10 +14,12 @@ public enum FeatureLevel {
   /** The safety rules that a node of level 2 would misread or ignore. See docs/upgrade.md. */
   SAFETY_RULES(3),
   /** The formats and rules that {@link Capability} names. Code tests those, not this level. */
-  CAPABILITIES(4);
+  CAPABILITIES(4),
+  /** The formats and rules of release 0.4.1. Code tests their {@link Capability} too. */
+  CORRECTIONS(5);
 
   /** The highest level that this build supports. */
-  public static final FeatureLevel LATEST = CAPABILITIES;
+  public static final FeatureLevel LATEST = CORRECTIONS;
 
   /** The lowest level of a peer and of a running cluster. Controllers migrate a lower one. */
   public static final FeatureLevel MIN_SUPPORTED = SAFETY_RULES;
