@@ -67,6 +67,9 @@ public enum Capability {
 
   /** Generations have {@code may_have_replayed_ids}, and lifetimes a replayed source. */
   LATE_TAILS(FeatureLevel.CAPABILITIES),
+
+  /** Changes of settings and aliases carry their values, and wait for a skipped index. */
+  CHANGE_VALUES(FeatureLevel.CORRECTIONS),
   ;
 
   private final FeatureLevel level;
