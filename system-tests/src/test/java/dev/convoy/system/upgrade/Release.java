@@ -14,7 +14,8 @@ import java.nio.file.Path;
 public enum Release {
   FIRST("e5a97df", FeatureLevel.INITIAL),
   SECOND("034bf420", FeatureLevel.BRANCHES),
-  LAST("43a9ebe2", FeatureLevel.SAFETY_RULES);
+  THIRD("43a9ebe2", FeatureLevel.SAFETY_RULES),
+  LAST("9377aa91", FeatureLevel.CAPABILITIES);
 
   private static final int MISSING_COMMIT_STATUS = 3;
 

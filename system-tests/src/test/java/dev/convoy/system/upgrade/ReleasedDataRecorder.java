@@ -96,13 +96,30 @@ class ReleasedDataRecorder {
                   .isDirectoryRecursivelyContaining("glob:**.terms"));
     }
     String token = writeDocuments(client, 30);
+    writeSnapshots(client);
     cluster.waitUntilConverged("*");
 
     ArrayNode answers = Json.MAPPER.createArrayNode();
     SEARCHES.forEach(body -> recordAnswer(answers, "/all/_search?min_checkpoint=" + token, body));
+    recordAnswer(answers, "/parcels/_search?version=true", "{\"sort\": [\"serial\"]}");
     documentPaths.forEach(path -> recordAnswer(answers, path, null));
     cluster.getControl().kill("home");
     writeArchive(answers);
+  }
+
+  /** Adds a write alias with external versions, a repository's snapshot and a deleted index. */
+  private static void writeSnapshots(RestClient client) {
+    client.put("/parcels-1", "{\"aliases\": {\"parcels\": {\"is_write_index\": true}}}");
+    client.put("/parcels/_doc/kept?version=7&version_type=external", "{\"serial\": 1}");
+    client.put("/parcels/_doc/removed?version=3&version_type=external", "{\"serial\": 2}");
+    client.delete("/parcels/_doc/removed?version=9&version_type=external&refresh=true");
+    client.put(
+        "/_snapshot/backups",
+        "{\"type\": \"s3\", \"settings\": {\"bucket\": \"convoy\", \"base_path\": \"backups\"}}");
+    JsonNode snapshot = client.put("/_snapshot/backups/released?wait_for_completion=true", null);
+    assertThat(snapshot.requiredAt("/snapshot/state").asString()).isEqualTo("SUCCESS");
+    client.put("/drafts/_doc/first", "{\"serial\": 3}");
+    assertThat(client.delete("/drafts").has("incomplete_snapshots")).isFalse();
   }
 
   /** Returns the bulk's checkpoint token. */

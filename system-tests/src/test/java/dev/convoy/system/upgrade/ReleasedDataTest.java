@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,14 +38,15 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"feature-level-1.zip", "feature-level-2.zip", "feature-level-3.zip"})
+  @ValueSource(
+      strings = {
+        "feature-level-1.zip",
+        "feature-level-2.zip",
+        "feature-level-3.zip",
+        "feature-level-4.zip"
+      })
   void releasedFilesGiveTheSameAnswersAndTakeWrites(String archiveName) throws IOException {
-    cluster.getControl().kill("home");
-    for (String node : cluster.listNodes("home")) {
-      IOUtils.rm(cluster.getDataDirectory(node));
-    }
-    extractArchive(archiveName);
-    cluster.getControl().start("home");
+    startOnArchive(archiveName);
     assertAnswers();
 
     // This node rebuilds its copies from the released manifests.
@@ -72,6 +74,47 @@ class ReleasedDataTest {
                     "PUT", "/events/_create/event-3", "{\"@timestamp\": \"2027-01-08T09:03:00Z\"}")
                 .status())
         .isEqualTo(409);
+  }
+
+  @Test
+  void releasedSnapshotsRestoreWhole() throws IOException {
+    startOnArchive("feature-level-4.zip");
+    cluster.waitUntilGreen("home");
+    RestClient client = cluster.getClient("home");
+
+    client.post("/_snapshot/deleted/drafts/_restore?wait_for_completion=true", null);
+    client.post(
+        "/_snapshot/backups/released/_restore?wait_for_completion=true",
+        "{\"rename_pattern\": \"(.+)\", \"rename_replacement\": \"copy-$1\", \"include_aliases\": false}");
+
+    assertThat(client.get("/drafts/_doc/first").requiredAt("/_source/serial").asInt()).isEqualTo(3);
+    for (String name : List.of("events", "orders", "parcels-1")) {
+      assertThat(readDocuments(client, "copy-" + name))
+          .isNotEmpty()
+          .isEqualTo(readDocuments(client, name));
+    }
+    for (String name : List.of("parcels", "copy-parcels-1")) {
+      String path = "/" + name + "/_doc/removed?version=8&version_type=external";
+      assertThat(client.send("PUT", path, "{}").status()).isEqualTo(409);
+    }
+  }
+
+  private static List<ObjectNode> readDocuments(RestClient client, String name) {
+    return client
+        .get("/" + name + "/_search?size=500&sort=serial&version=true&max_staleness=0")
+        .requiredAt("/hits/hits")
+        .valueStream()
+        .map(hit -> ((ObjectNode) hit).retain("_id", "_version", "_source"))
+        .toList();
+  }
+
+  private void startOnArchive(String archiveName) throws IOException {
+    cluster.getControl().kill("home");
+    for (String node : cluster.listNodes("home")) {
+      IOUtils.rm(cluster.getDataDirectory(node));
+    }
+    extractArchive(archiveName);
+    cluster.getControl().start("home");
   }
 
   private void assertAnswers() {

@@ -1,0 +1,8 @@
+package dev.convoy.system.upgrade;
+
+class RollingUpgradeFromThirdReleaseTest extends RollingUpgrade {
+  @Override
+  Release getRelease() {
+    return Release.THIRD;
+  }
+}
