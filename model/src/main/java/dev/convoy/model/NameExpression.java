@@ -2,6 +2,7 @@ package dev.convoy.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The one syntax by which a request names indices, streams, aliases, templates or settings: a
@@ -43,8 +44,13 @@ public record NameExpression(List<Part> parts) {
 
   /** Returns whether the last part that matches {@code name} selects it. */
   public boolean selects(String name) {
+    return selectsMatching(part -> part.matches(name));
+  }
+
+  /** Like {@link #selects}, for an item with several names. {@code isMatch} tests them all. */
+  public boolean selectsMatching(Predicate<Part> isMatch) {
     for (Part part : parts.reversed()) {
-      if (part.matches(name)) {
+      if (isMatch.test(part)) {
         return !part.isExclusion;
       }
     }

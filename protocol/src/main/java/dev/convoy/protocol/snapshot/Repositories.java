@@ -5,11 +5,15 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.OperationOutcome;
+import dev.convoy.model.proto.SnapshotEntry;
 import dev.convoy.model.proto.SnapshotPolicy;
 import dev.convoy.model.proto.SnapshotRepository;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the snapshot repositories and policies of a cluster state. */
@@ -40,6 +44,40 @@ public final class Repositories {
     SnapshotRepository current = state.repositories().get(repository.getName());
     return current != null
         && current.getOperation().getNumber() == repository.getOperation().getNumber();
+  }
+
+  /**
+   * Returns the names of the snapshots that this cluster's running restores read from the objects
+   * of {@code repository}, which may be registered under several names.
+   */
+  public static Set<String> listRestoringSnapshots(
+      ClusterState state, SnapshotRepository repository) {
+    SnapshotRepository.Location location = repository.getLocation();
+    return Restore.listRestores(state).values().stream()
+        .filter(Restore::isRunning)
+        .filter(
+            restore -> {
+              SnapshotRepository source = state.repositories().get(restore.getRepository());
+              return source != null
+                  && source.getLocation().getBucket().equals(location.getBucket())
+                  && source.getLocation().getBasePath().equals(location.getBasePath());
+            })
+        .map(Restore::getSnapshotName)
+        .collect(Collectors.toSet());
+  }
+
+  /** Fails if a restore is reading one of the {@code snapshots} that a request would delete. */
+  public static void checkNotRestoring(
+      ClusterState state, SnapshotRepository repository, List<SnapshotEntry> snapshots) {
+    Set<String> restoringNames = listRestoringSnapshots(state, repository);
+    for (SnapshotEntry snapshot : snapshots) {
+      if (restoringNames.contains(snapshot.getName())) {
+        throw new ConvoyException(
+            ErrorCode.CONCURRENT_SNAPSHOT,
+            "snapshot [%s] is being restored; retry when that has ended, or cancel it with DELETE /_restore/ID"
+                .formatted(snapshot.getName()));
+      }
+    }
   }
 
   /** Returns why some backup is not being taken, or null. */

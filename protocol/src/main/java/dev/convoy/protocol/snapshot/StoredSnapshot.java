@@ -3,8 +3,6 @@ package dev.convoy.protocol.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.ConvoyException;
-import dev.convoy.model.NameExpression;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
@@ -35,24 +33,6 @@ public record StoredSnapshot(MetadataDelta root) {
           Resource.Kind.LIFECYCLE_POLICY,
           Resource.Kind.COMPONENT_TEMPLATE,
           Resource.Kind.INDEX_TEMPLATE);
-
-  /** Returns the visible indices of the streams and plain indices that {@code creation} selects. */
-  public static List<IndexInfo> selectIndices(ClusterState state, SnapshotCreation creation) {
-    NameExpression names = NameExpression.parse(creation.getIndices());
-    for (String name : names.listConcreteNames()) {
-      IndexInfo index = state.indicesByName().get(name);
-      boolean isTarget =
-          state.streams().containsKey(name) || (index != null && index.getStream().isEmpty());
-      boolean isMissing = index == null && state.findResource(Resource.Kind.ALIAS, name) == null;
-      if (!isTarget && !(isMissing && creation.getIgnoresUnavailable())) {
-        throw ConvoyException.illegalArgument(
-            "[indices] has [%s], which is no stream or plain index".formatted(name));
-      }
-    }
-    return state.indicesByName().values().stream()
-        .filter(index -> names.selects(ClusterState.getAccessName(index)))
-        .toList();
-  }
 
   /**
    * Describes the indices of which {@code commits} has every shard, unless they were deleted.
@@ -140,7 +120,12 @@ public record StoredSnapshot(MetadataDelta root) {
 
   /** Returns the indices of each stream or plain index, oldest first. */
   public Map<String, List<DetachedIndex>> listTargets() {
-    return root.getDetachedIndicesList().stream()
+    return groupByTarget(root.getDetachedIndicesList());
+  }
+
+  /** Groups {@code indices} by their stream or plain index, and keeps their order. */
+  public static Map<String, List<DetachedIndex>> groupByTarget(List<DetachedIndex> indices) {
+    return indices.stream()
         .collect(
             Collectors.groupingBy(
                 detached -> ClusterState.getAccessName(detached.getIndex()),
@@ -161,7 +146,7 @@ public record StoredSnapshot(MetadataDelta root) {
     return commits;
   }
 
-  /** Returns the command, without its options, that restores one value of {@link #listTargets}. */
+  /** Returns the command, without its options, that restores indices of one target. */
   public StartRestore.Builder describeRestore(String repository, List<DetachedIndex> sources) {
     StartRestore.Builder restore =
         StartRestore.newBuilder()

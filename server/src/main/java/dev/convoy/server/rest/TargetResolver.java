@@ -11,8 +11,11 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
+import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -22,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -45,6 +49,16 @@ public final class TargetResolver {
 
   private static final LoadingCache<Resource, List<String>> ALIAS_TARGETS =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(Aliases::listTargets);
+
+  /** The route of the requests of {@link #resolveAsAdmin}, which no router dispatches. */
+  private static final Route ADMIN_ROUTE =
+      new Route(
+          "GET",
+          "/",
+          Privilege.ADMIN,
+          PARAMETERS,
+          false,
+          _ -> CompletableFuture.completedFuture(RestResponse.ofAcknowledgement()));
 
   private TargetResolver() {}
 
@@ -75,6 +89,19 @@ public final class TargetResolver {
   public static List<IndexInfo> resolveIndices(
       ClusterState state, RestRequest request, String expression) {
     return resolveIndices(state, request, expression, stream -> listBackingIndices(state, stream));
+  }
+
+  /** Returns what a search of {@code expression} reads if its caller may access every name. */
+  public static List<IndexInfo> resolveAsAdmin(
+      ClusterState state, String expression, boolean ignoresUnavailable) {
+    var request =
+        new RestRequest(
+            ADMIN_ROUTE,
+            Map.of("ignore_unavailable", Boolean.toString(ignoresUnavailable)),
+            new byte[0],
+            _ -> true,
+            0);
+    return resolveIndices(state, request, expression);
   }
 
   private static List<IndexInfo> resolveIndices(

@@ -1,11 +1,11 @@
 package dev.convoy.server.snapshot;
 
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.NameExpression;
+import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.server.rest.RequestBodies;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The body of {@code _restore}. */
 public record RestoreOptions(
-    NameExpression indices,
+    String indices,
     boolean ignoresUnavailable,
     @Nullable Pattern renamePattern,
     String renameReplacement,
@@ -42,7 +42,7 @@ public record RestoreOptions(
           "[rename_pattern] and [rename_replacement] must be set together");
     }
     return new RestoreOptions(
-        NameExpression.parse(BodyFields.readIndices(body)),
+        BodyFields.readIndices(body),
         BodyFields.readBoolean(body, "ignore_unavailable", false),
         body.hasNonNull("rename_pattern")
             ? compilePattern(BodyFields.readString(body, "rename_pattern", ""))
@@ -53,27 +53,21 @@ public record RestoreOptions(
         BodyFields.readBoolean(body, "include_global_state", false));
   }
 
-  /** Returns the new name of each of a snapshot's {@code names} that is selected. */
-  public Map<String, String> selectTargets(Set<String> names) {
-    for (String name : indices.listConcreteNames()) {
-      if (!ignoresUnavailable && !names.contains(name)) {
-        throw ConvoyException.indexNotFound(name);
-      }
-    }
-    Map<String, String> targetsByName = new TreeMap<>();
-    Set<String> targets = new HashSet<>();
-    for (String name : names) {
-      if (indices.selects(name)) {
-        String target = renameTarget(name);
-        if (!targets.add(target)) {
-          throw ConvoyException.illegalArgument(
-              "[rename_pattern] and [rename_replacement] give the name [%s] to several streams or indices"
-                  .formatted(target));
-        }
-        targetsByName.put(name, target);
-      }
-    }
-    return targetsByName;
+  /** Returns the selected ones of a snapshot's indices, by the new name of their target. */
+  public Map<String, List<DetachedIndex>> selectTargets(List<DetachedIndex> snapshotIndices) {
+    Map<String, List<DetachedIndex>> sourcesByTarget = new TreeMap<>();
+    StoredSnapshot.groupByTarget(
+            IndexSelection.selectForRestore(snapshotIndices, indices, ignoresUnavailable))
+        .forEach(
+            (name, sources) -> {
+              String target = renameTarget(name);
+              if (sourcesByTarget.put(target, sources) != null) {
+                throw ConvoyException.illegalArgument(
+                    "[rename_pattern] and [rename_replacement] give the name [%s] to several streams or indices"
+                        .formatted(target));
+              }
+            });
+    return sourcesByTarget;
   }
 
   /** Returns the name under which the stream or index {@code name} is restored. */

@@ -88,7 +88,7 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
       throws IOException, InterruptedException {
     ClusterState first = waitForCatalog(startNanos);
     Set<ShardId> shardIds = new HashSet<>();
-    for (IndexInfo index : StoredSnapshot.selectIndices(first, creation)) {
+    for (IndexInfo index : IndexSelection.selectForCreation(first, creation)) {
       IntStream.range(0, index.getShardCount())
           .forEach(shard -> shardIds.add(new ShardId(index.getUuid(), shard)));
     }

@@ -2,6 +2,7 @@ package dev.convoy.server.snapshot;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -22,11 +23,13 @@ import dev.convoy.model.proto.SnapshotEntry;
 import dev.convoy.model.proto.SnapshotRemoval;
 import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.StartOperation;
+import dev.convoy.model.proto.StartRestore;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.protocol.snapshot.RepositoryRules;
+import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.server.store.CommitRepository;
@@ -129,6 +132,47 @@ class RepositoryAttemptTest {
     assertThat(listSnapshots().getLast().getName()).startsWith("often-1970.01.01-");
     expectedIds.clear();
     assertThat(objects.keySet()).isEqualTo(checkSnapshots());
+  }
+
+  @Test
+  void retentionAndDeletionsWaitForARunningRestore() throws Exception {
+    putPolicyWithOneSnapshot();
+    runPolicy();
+    List<SnapshotEntry> restored = listSnapshots();
+    StartRestore.Builder restore =
+        StartRestore.newBuilder().setId(1).setRepository(NAME).setTarget("orders");
+    DetachedIndex.Builder source =
+        restore.addSourcesBuilder().setSnapshot(restored.getFirst().getName());
+    source.getIndexBuilder().setUuid(SHARD.indexUuid()).setShardCount(1);
+    source.addShardsBuilder().getCommitBuilder().setEnd(1);
+    execute(SnapshotCommand.newBuilder().setStartRestore(restore));
+
+    runPolicy();
+    assertThat(listSnapshots()).hasSize(2).containsAll(restored);
+    assertThatThrownBy(
+            () -> Repositories.checkNotRestoring(controller.getState(), getRepository(), restored))
+        .hasMessageContaining("is being restored");
+
+    execute(Restore.createFailureCommand(1, "cancelled"));
+    runPolicy();
+    assertThat(listSnapshots()).hasSize(1).doesNotContainAnyElementsOf(restored);
+  }
+
+  private void putPolicyWithOneSnapshot() {
+    execute(
+        SnapshotCommand.newBuilder()
+            .setPutPolicy(
+                SnapshotBodies.parsePolicy(
+                    "daily",
+                    Json.MAPPER.readTree(
+                        """
+        {"schedule": "24h", "name": "daily", "repository": "backups", "retention": {"max_count": 1}}
+        """))));
+  }
+
+  private void runPolicy() throws InterruptedException {
+    startOperation(StartOperation.newBuilder().setPolicy("daily"));
+    finishOperation();
   }
 
   private Controller createController() {

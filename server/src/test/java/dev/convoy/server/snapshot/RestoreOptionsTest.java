@@ -3,9 +3,12 @@ package dev.convoy.server.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
-import java.util.Set;
+import dev.convoy.model.proto.DetachedIndex;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -45,7 +48,7 @@ class RestoreOptionsTest {
     assertThatThrownBy(
             () ->
                 RestoreOptions.parse(Json.MAPPER.readTree(body.replace('\'', '"')))
-                    .selectTargets(Set.of("logs", "orders")))
+                    .selectTargets(createIndices("logs", "orders")))
         .isInstanceOf(ConvoyException.class)
         .hasMessageContaining(cause);
   }
@@ -58,7 +61,32 @@ class RestoreOptionsTest {
                 .createObjectNode()
                 .put("indices", "logs,absent")
                 .put("ignore_unavailable", true));
-    assertThat(options.selectTargets(Set.of("logs", "orders"))).containsOnlyKeys("logs");
+    assertThat(options.selectTargets(createIndices("logs", "orders"))).containsOnlyKeys("logs");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "*|.ds-ev-000001,.ds-ev-000002,orders",
+        ".ds-ev-*|.ds-ev-000001,.ds-ev-000002",
+        ".ds-ev-000001|.ds-ev-000001",
+        "ev,-.ds-ev-000001|.ds-ev-000002",
+        "alias-of-o*|orders",
+        "*,-alias-of-ev|orders"
+      })
+  void indicesSelectWhatASearchWouldHaveRead(String expression, String expectedNames) {
+    RestoreOptions options =
+        RestoreOptions.parse(Json.MAPPER.createObjectNode().put("indices", expression));
+
+    assertThat(
+            options
+                .selectTargets(createIndices(".ds-ev-000001", ".ds-ev-000002", "orders"))
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .map(source -> source.getIndex().getName()))
+        .containsExactly(expectedNames.split(",", -1));
   }
 
   @Test
@@ -95,5 +123,23 @@ class RestoreOptionsTest {
             .createObjectNode()
             .put("rename_pattern", pattern)
             .put("rename_replacement", replacement));
+  }
+
+  /** Backing indices belong to the stream {@code ev}. Each target has the alias alias-of-NAME. */
+  private static List<DetachedIndex> createIndices(String... names) {
+    List<DetachedIndex> indices = new ArrayList<>();
+    for (String name : names) {
+      DetachedIndex.Builder detached = DetachedIndex.newBuilder();
+      detached.getIndexBuilder().setUuid(indices.size() + 1L).setName(name);
+      if (name.startsWith(".ds-")) {
+        detached.getIndexBuilder().setStream("ev");
+        detached.getStreamBuilder().setName("ev");
+      }
+      indices.add(
+          detached
+              .addAliases("alias-of-" + ClusterState.getAccessName(detached.getIndex()))
+              .build());
+    }
+    return indices;
   }
 }

@@ -205,7 +205,10 @@ public final class RepositoryOperations {
       if (policy != null) {
         repository.putPolicies(
             policyName, policy.toBuilder().setLastSuccess(outcome).clearLastFailure().build());
-        if (policy.hasRetention()) {
+        // Retention could select a snapshot that a restore reads. The policy's next run catches up.
+        if (policy.hasRetention()
+            && Repositories.listRestoringSnapshots(transaction.getState(), repository.build())
+                .isEmpty()) {
           removal.setPolicy(policyName).setRetention(policy.getRetention());
         }
       }

@@ -1,7 +1,6 @@
 package dev.convoy.server.api.admin;
 
 import static dev.convoy.server.api.admin.RepositoryRequests.createCommand;
-import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -37,9 +36,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -114,9 +113,16 @@ final class RestoreEndpoints {
     List<StartRestore> restores =
         describeRestores(
             options,
-            Map.of(
-                snapshot.getTargetName(),
-                StartRestore.newBuilder().setSnapshot(snapshot.getName())));
+            snapshot.indices(),
+            sources -> {
+              if (sources.size() < snapshot.indices().size()) {
+                throw ConvoyException.illegalArgument(
+                    "[indices] selects %d of the %d backing indices of [%s], but a deleted stream is restored as a whole"
+                        .formatted(
+                            sources.size(), snapshot.indices().size(), snapshot.getTargetName()));
+              }
+              return StartRestore.newBuilder().setSnapshot(snapshot.getName());
+            });
     return Deletions.waitForUploads(metadata, request, List.of(snapshot))
         .thenApply(_ -> new Plan(snapshot.getName(), List.of(), restores));
   }
@@ -144,29 +150,28 @@ final class RestoreEndpoints {
                 "[include_global_state] must be false, because the snapshot has no global state");
           }
           StoredSnapshot snapshot = reader.readSnapshot(entry);
-          Map<String, StartRestore.Builder> candidates = new TreeMap<>();
-          snapshot
-              .listTargets()
-              .forEach(
-                  (target, sources) ->
-                      candidates.put(
-                          target, snapshot.describeRestore(repository.getName(), sources)));
           return new Plan(
               entry.getName(),
               options.includesGlobalState() ? snapshot.root().getResourcesList() : List.of(),
-              describeRestores(options, candidates));
+              describeRestores(
+                  options,
+                  snapshot.root().getDetachedIndicesList(),
+                  sources -> snapshot.describeRestore(repository.getName(), sources)));
         });
   }
 
-  /** Applies {@code options} to the restores of a snapshot's streams and plain indices. */
+  /** Returns one restore for each stream or plain index that {@code options} select. */
   private static List<StartRestore> describeRestores(
-      RestoreOptions options, Map<String, StartRestore.Builder> candidatesByName) {
-    return options.selectTargets(candidatesByName.keySet()).entrySet().stream()
+      RestoreOptions options,
+      List<DetachedIndex> snapshotIndices,
+      Function<List<DetachedIndex>, StartRestore.Builder> describeSources) {
+    return options.selectTargets(snapshotIndices).entrySet().stream()
         .map(
             target ->
-                requireNonNull(candidatesByName.get(target.getKey()))
+                describeSources
+                    .apply(target.getValue())
                     .setId(ThreadLocalRandom.current().nextLong())
-                    .setTarget(target.getValue())
+                    .setTarget(target.getKey())
                     .setAllowsPartial(options.allowsPartial())
                     .setIncludesAliases(options.includesAliases())
                     .build())

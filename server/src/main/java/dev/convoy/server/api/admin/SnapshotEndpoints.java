@@ -19,8 +19,8 @@ import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.StartOperation;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.protocol.snapshot.RepositoryRules;
-import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.server.api.catalog.CatalogEndpoints;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -28,17 +28,17 @@ import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.snapshot.IndexSelection;
 import dev.convoy.server.snapshot.RepositoryReader;
 import dev.convoy.server.snapshot.SnapshotBodies;
 import dev.convoy.server.snapshot.SnapshotViews;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -80,7 +80,11 @@ final class SnapshotEndpoints {
   /** Two clusters can use one name, so a snapshot is also selected by its UUID. */
   static List<SnapshotEntry> selectEntries(RestRequest request, List<SnapshotEntry> entries) {
     return selectByName(
-        request, entries, entry -> List.of(entry.getName(), ShardId.formatUuid(entry.getId())));
+        request,
+        entries,
+        (entry, part) ->
+            part.matches(entry.getName())
+                || part.pattern().equals(ShardId.formatUuid(entry.getId())));
   }
 
   private CompletableFuture<RestResponse> createSnapshot(RestRequest request) {
@@ -97,7 +101,7 @@ final class SnapshotEndpoints {
                 repository,
                 reader -> {
                   RepositoryRules.checkNameIsFree(creation.getName(), reader.listSnapshots());
-                  return StoredSnapshot.selectIndices(metadata.getState(), creation);
+                  return IndexSelection.selectForCreation(metadata.getState(), creation);
                 })
             .thenCompose(_ -> requests.startOperation(operation));
     if (!waitsForCompletion) {
@@ -190,11 +194,17 @@ final class SnapshotEndpoints {
               .toList());
     }
     SnapshotRepository repository = requests.getRepository(request);
-    return requests
-        .readRepository(
-            repository, reader -> selectEntries(request, listWithRunning(repository, reader)))
+    // The barrier shows this node every restore that another node has accepted.
+    return metadata
+        .synchronizeState()
+        .thenCompose(
+            _ ->
+                requests.readRepository(
+                    repository,
+                    reader -> selectEntries(request, listWithRunning(repository, reader))))
         .thenCompose(
             entries -> {
+              Repositories.checkNotRestoring(metadata.getState(), repository, entries);
               SnapshotRemoval.Builder removal = SnapshotRemoval.newBuilder();
               for (SnapshotEntry entry : entries) {
                 if (!entry.getRootKey().isEmpty()
@@ -242,27 +252,25 @@ final class SnapshotEndpoints {
                     snapshot -> snapshot.indices().getFirst().getRunningMillis()))
             .toList();
     return selectByName(
-        request, snapshots, snapshot -> List.of(snapshot.getName(), snapshot.getDeletedName()));
+        request,
+        snapshots,
+        (snapshot, part) ->
+            part.matches(snapshot.getName()) || part.matches(snapshot.getDeletedName()));
   }
 
-  /** A wildcard applies only to a snapshot's first name. */
+  /** The last part that matches any name of a snapshot decides whether it is selected. */
   private static <T> List<T> selectByName(
-      RestRequest request, List<T> snapshots, Function<T, List<String>> listNames) {
+      RestRequest request, List<T> snapshots, BiPredicate<T, NameExpression.Part> isMatch) {
     NameExpression expression = NameExpression.parse(request.getParameter("snapshot"));
-    List<String> concreteNames = expression.listConcreteNames();
-    List<T> selected =
-        snapshots.stream()
-            .filter(
-                snapshot ->
-                    expression.selects(listNames.apply(snapshot).getFirst())
-                        || !Collections.disjoint(concreteNames, listNames.apply(snapshot)))
-            .toList();
-    for (String name : concreteNames) {
-      if (selected.stream().noneMatch(snapshot -> listNames.apply(snapshot).contains(name))) {
+    for (String name : expression.listConcreteNames()) {
+      var part = new NameExpression.Part(name, /* isExclusion= */ false);
+      if (snapshots.stream().noneMatch(snapshot -> isMatch.test(snapshot, part))) {
         throw createMissingError(request, name);
       }
     }
-    return selected;
+    return snapshots.stream()
+        .filter(snapshot -> expression.selectsMatching(part -> isMatch.test(snapshot, part)))
+        .toList();
   }
 
   private static ConvoyException createMissingError(RestRequest request, String name) {
