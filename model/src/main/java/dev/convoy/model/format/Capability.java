@@ -70,6 +70,9 @@ public enum Capability {
 
   /** Changes of settings and aliases carry their values, and wait for a skipped index. */
   CHANGE_VALUES(FeatureLevel.CORRECTIONS),
+
+  /** A sealed record keeps its operation set if a join has refused one of those operations. */
+  SEALED_OPERATION_SETS(FeatureLevel.CORRECTIONS),
   ;
 
   private final FeatureLevel level;
