@@ -2,17 +2,19 @@ package dev.convoy.storage.object;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
+import software.amazon.awssdk.profiles.ProfileProperty;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.auth.StsWebIdentityTokenFileCredentialsProvider;
@@ -42,16 +44,50 @@ public sealed interface S3Credentials {
   }
 
   /**
-   * A profile in a file of the format of {@code ~/.aws/credentials}, which is read after each
-   * change.
+   * The keys of a profile in a file of the format of {@code ~/.aws/credentials}, which is read for
+   * each request. The SDK's own provider would also follow {@code role_arn}, {@code
+   * credential_source} and {@code credential_process} to default addresses and commands.
    */
   record Profile(Path file, String name) implements S3Credentials {
+    /** These would replace the profile's keys by other credentials. */
+    private static final List<String> UNSUPPORTED_KEYS =
+        List.of(ProfileProperty.ROLE_ARN, ProfileProperty.CREDENTIAL_PROCESS);
+
     @Override
     public AwsCredentialsProvider createProvider() {
-      return ProfileCredentialsProvider.builder()
-          .profileFile(ProfileFileSupplier.reloadWhenModified(file, ProfileFile.Type.CREDENTIALS))
-          .profileName(name)
-          .build();
+      return () -> readKeys().createProvider().resolveCredentials();
+    }
+
+    private Keys readKeys() {
+      Map<String, String> properties =
+          ProfileFile.builder()
+              .content(file)
+              .type(ProfileFile.Type.CREDENTIALS)
+              .build()
+              .profile(name)
+              .map(profile -> profile.properties())
+              .orElseThrow(() -> createError("does not exist"));
+      for (String key : UNSUPPORTED_KEYS) {
+        if (properties.containsKey(key)) {
+          throw createError("has [" + key + "], but only fixed keys are supported");
+        }
+      }
+      return new Keys(
+          requireKey(properties, ProfileProperty.AWS_ACCESS_KEY_ID),
+          requireKey(properties, ProfileProperty.AWS_SECRET_ACCESS_KEY),
+          properties.getOrDefault(ProfileProperty.AWS_SESSION_TOKEN, ""));
+    }
+
+    private String requireKey(Map<String, String> properties, String key) {
+      String value = properties.getOrDefault(key, "");
+      if (value.isEmpty()) {
+        throw createError("lacks [" + key + "]");
+      }
+      return value;
+    }
+
+    private SdkClientException createError(String problem) {
+      return SdkClientException.create("profile [%s] in [%s] %s".formatted(name, file, problem));
     }
   }
 

@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -49,8 +47,8 @@ import software.amazon.awssdk.utils.Md5Utils;
  * proxy that the environment names if there is one, and reads no default AWS profile. It needs no
  * conditional writes, multipart uploads or checksum extensions, on which servers differ.
  *
- * <p>The SDK throws {@link UncheckedIOException}, and no {@link SdkException}, if a response ends
- * before the first byte of its XML body.
+ * <p>Every unchecked exception of the SDK becomes an {@link IOException}. Besides its own, it
+ * throws those of the JDK for an empty XML body or a malformed credentials file.
  */
 public final class S3ObjectStore implements ObjectStore, Closeable {
   private static final int MAX_KEYS_PER_DELETE = 1000;
@@ -136,7 +134,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
                   content.length,
                   "application/octet-stream"));
       detectVersioning(response.versionId());
-    } catch (SdkException | UncheckedIOException e) {
+    } catch (RuntimeException e) {
       throw createFailure("write", key, e);
     }
   }
@@ -163,7 +161,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
       return content;
     } catch (NoSuchKeyException e) {
       return null;
-    } catch (SdkException | UncheckedIOException e) {
+    } catch (RuntimeException e) {
       // Only an empty object has no first part.
       if (e instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
         return new byte[0];
@@ -189,7 +187,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
           .contents()
           .forEach(object -> sizes.put(object.key(), getReadableSize(object)));
       return sizes;
-    } catch (SdkException | UncheckedIOException e) {
+    } catch (RuntimeException e) {
       throw createFailure("list", prefix, e);
     }
   }
@@ -203,7 +201,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
           .stream()
           .map(CommonPrefix::prefix)
           .toList();
-    } catch (SdkException | UncheckedIOException e) {
+    } catch (RuntimeException e) {
       throw createFailure("list", prefix, e);
     }
   }
@@ -245,7 +243,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
           page.deleteMarkers()
               .forEach(entry -> versions.add(identifyVersion(entry.key(), entry.versionId())));
         }
-      } catch (SdkException | UncheckedIOException e) {
+      } catch (RuntimeException e) {
         throw createFailure("list the versions under", directory, e);
       }
     }
@@ -267,7 +265,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
           throw new IOException(
               "cannot delete from bucket [" + bucket + "]: " + response.errors().getFirst());
         }
-      } catch (SdkException | UncheckedIOException e) {
+      } catch (RuntimeException e) {
         throw createFailure("delete", batch.getFirst().key(), e);
       }
     }

@@ -90,6 +90,53 @@ class S3CredentialsTest {
   }
 
   @Test
+  void profileIsReadAfterAnOlderFileReplacedIt(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("credentials");
+    String profile =
+        "[convoy]\naws_access_key_id=%s\naws_secret_access_key=secret\naws_session_token=token\n";
+    Files.writeString(file, profile.formatted("wrong-key"));
+    try (S3ObjectStore store = createStore(new S3Credentials.Profile(file, "convoy"))) {
+      assertSignedBy(store, "wrong-key", "token");
+      Files.writeString(file, profile.formatted("saved-key"));
+      Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
+      assertSignedBy(store, "saved-key", "token");
+    }
+  }
+
+  @Test
+  void profileRunsNoCommand(@TempDir Path directory) throws IOException {
+    Path marker = directory.resolve("marker");
+    assertProfileIsRefused(
+        directory, "credential_process=touch " + marker + "\n", "has [credential_process]");
+    assertThat(marker).doesNotExist();
+  }
+
+  @Test
+  void profileAssumesNoRole(@TempDir Path directory) throws IOException {
+    // The source does not exist, so that the SDK's provider would contact no address either.
+    assertProfileIsRefused(
+        directory,
+        "role_arn=arn:aws:iam::1:role/convoy\nsource_profile=absent\n",
+        "has [role_arn]");
+  }
+
+  @Test
+  void incompleteProfileFailsLikeAnOutage(@TempDir Path directory) throws IOException {
+    assertProfileIsRefused(directory, "aws_access_key_id=key\n", "lacks [aws_secret_access_key]");
+  }
+
+  private void assertProfileIsRefused(Path directory, String properties, String reason)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("credentials"), "[convoy]\n" + properties);
+    try (S3ObjectStore store = createStore(new S3Credentials.Profile(file, "convoy"))) {
+      assertThatThrownBy(() -> store.putObject("key", CONTENT))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining(reason);
+    }
+    assertThat(requestedPaths).isEmpty();
+  }
+
+  @Test
   void missingProfileFailsLikeAnOutage(@TempDir Path directory) {
     try (S3ObjectStore store =
         createStore(new S3Credentials.Profile(directory.resolve("missing"), "convoy"))) {
