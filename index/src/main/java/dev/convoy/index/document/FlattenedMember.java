@@ -2,9 +2,9 @@ package dev.convoy.index.document;
 
 import dev.convoy.index.mapping.Conversion;
 import dev.convoy.model.Json;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -16,11 +16,13 @@ final class FlattenedMember {
 
   private FlattenedMember() {}
 
-  /** {@code key} is dotted, and {@code value} is a scalar as it was written. */
-  record Leaf(String key, String value) {}
-
-  /** Throws {@link IllegalArgumentException} unless the member has only leaves with valid keys. */
-  static List<Leaf> listLeaves(Binding binding, byte[] text, int start, int end) {
+  /**
+   * Passes each leaf's dotted key, and its scalar as it was written, to {@code visitor}. Retains no
+   * leaf, because their keys together can be hundreds of times as large as the member. Throws
+   * {@link IllegalArgumentException} at the first value without a valid key.
+   */
+  static void visitLeaves(
+      Binding binding, byte[] text, int start, int end, BiConsumer<String, String> visitor) {
     byte[] object = new byte[end - start + 2];
     object[0] = '{';
     System.arraycopy(text, start, object, 1, end - start);
@@ -28,17 +30,16 @@ final class FlattenedMember {
     try (JsonParser parser = Json.MAPPER.createParser(object)) {
       parser.nextToken();
       List<String> names = Arrays.asList(parser.nextName().split("\\.", -1));
-      List<Leaf> leaves = new ArrayList<>();
       parser.nextToken();
-      addLeaves(
-          parser, String.join(".", names.subList(binding.pathBucket(), names.size())), leaves);
-      return leaves;
+      visitValue(
+          parser, String.join(".", names.subList(binding.pathBucket(), names.size())), visitor);
     } catch (JacksonException malformed) {
       throw new IllegalArgumentException(Json.describeError(malformed), malformed);
     }
   }
 
-  private static void addLeaves(JsonParser parser, String key, List<Leaf> leaves) {
+  private static void visitValue(
+      JsonParser parser, String key, BiConsumer<String, String> visitor) {
     if (key.length() > MAX_KEY_LENGTH || key.indexOf(Conversion.Flattened.SEPARATOR) >= 0) {
       throw new IllegalArgumentException(
           "a key must have at most " + MAX_KEY_LENGTH + " characters, and no zero character");
@@ -47,12 +48,12 @@ final class FlattenedMember {
       case START_OBJECT -> {
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
           parser.nextToken();
-          addLeaves(parser, key.isEmpty() ? name : key + "." + name, leaves);
+          visitValue(parser, key.isEmpty() ? name : key + "." + name, visitor);
         }
       }
       case START_ARRAY -> {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          addLeaves(parser, key, leaves);
+          visitValue(parser, key, visitor);
         }
       }
       case VALUE_NULL -> {}
@@ -60,7 +61,7 @@ final class FlattenedMember {
         if (key.isEmpty()) {
           throw new IllegalArgumentException("expected an object but found a value without a key");
         }
-        leaves.add(new Leaf(key, parser.getString()));
+        visitor.accept(key, parser.getString());
       }
     }
   }

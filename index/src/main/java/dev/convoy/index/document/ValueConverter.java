@@ -12,13 +12,13 @@ import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,18 +250,40 @@ public final class ValueConverter {
       int start,
       int end,
       FieldVisitor visitor) {
-    List<byte[]> terms = new ArrayList<>();
     try {
-      for (FlattenedMember.Leaf leaf : FlattenedMember.listLeaves(binding, text, start, end)) {
-        if (leaf.value().length() <= target.ignoreAbove()) {
-          terms.add(encodeTerm(new Conversion.Flattened(leaf.key()).toTerm(leaf.value())));
-          terms.add(encodeTerm(new Conversion.Flattened("").toTerm(leaf.value())));
-        }
-      }
+      FlattenedMember.visitLeaves(
+          binding,
+          text,
+          start,
+          end,
+          (key, value) -> {
+            if (value.length() <= target.ignoreAbove()) {
+              checkTermLength(key, value);
+            }
+          });
     } catch (IllegalArgumentException e) {
       throw new MalformedValueException(e.getMessage());
     }
-    terms.forEach(term -> visitor.visitKeyword(field, term, 0, term.length));
+    FlattenedMember.visitLeaves(
+        binding,
+        text,
+        start,
+        end,
+        (key, value) -> {
+          if (value.length() <= target.ignoreAbove()) {
+            for (String termKey : List.of(key, "")) {
+              byte[] term = encodeTerm(new Conversion.Flattened(termKey).toTerm(value));
+              visitor.visitKeyword(field, term, 0, term.length);
+            }
+          }
+        });
+  }
+
+  private static void checkTermLength(String key, String value) {
+    if (UnicodeUtil.maxUTF8Length(key.length() + 1 + value.length())
+        > IndexWriter.MAX_TERM_LENGTH) {
+      var _ = encodeTerm(new Conversion.Flattened(key).toTerm(value));
+    }
   }
 
   /** An immense term is malformed here, because the value's own length does not reveal it. */

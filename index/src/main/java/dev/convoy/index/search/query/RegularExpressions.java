@@ -6,10 +6,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.apache.lucene.util.UnicodeUtil;
 import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
-import org.jspecify.annotations.Nullable;
 
 /** Compiles Lucene's regular expressions with bounded work. */
 public final class RegularExpressions {
@@ -20,14 +18,13 @@ public final class RegularExpressions {
       String option, String pattern, int syntaxFlags, int matchFlags) {
     SearchLimits.checkLimit(
         "[" + option + "] length", pattern.length(), SearchLimits.MAX_PATTERN_LENGTH);
+    // Lucene's parser recurses at each one, and a valid pattern has to close them all.
+    SearchLimits.checkLimit(
+        "the opening parentheses of [" + option + "]",
+        pattern.chars().filter(character -> character == '(').count(),
+        SearchLimits.MAX_PATTERN_LENGTH / 2);
     try {
-      RegExp expression = parsePattern(pattern, syntaxFlags, matchFlags);
-      SearchLimits.checkLimit(
-          "the size of [" + option + "] with its repetitions",
-          estimateSize(expression),
-          Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
-      return Operations.determinize(
-          expression.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+      return new AutomatonBuilder(option).compile(parsePattern(pattern, syntaxFlags, matchFlags));
     } catch (IllegalArgumentException | TooComplexToDeterminizeException invalid) {
       throw ConvoyException.illegalArgument(
           "invalid [%s] [%.64s]: %s".formatted(option, pattern, invalid.getMessage()));
@@ -64,21 +61,5 @@ public final class RegularExpressions {
         pattern,
         syntaxFlags == RegExp.ALL ? RegExp.ALL | RegExp.DEPRECATED_COMPLEMENT : syntaxFlags,
         matchFlags);
-  }
-
-  /** Lucene expands counted repetitions before it applies any limit. */
-  private static long estimateSize(@Nullable RegExp expression) {
-    if (expression == null) {
-      return 0;
-    }
-    long size =
-        (expression.s == null ? 1 : expression.s.length())
-            + estimateSize(expression.exp1)
-            + estimateSize(expression.exp2);
-    boolean isCounted =
-        expression.kind == RegExp.Kind.REGEXP_REPEAT_MIN
-            || expression.kind == RegExp.Kind.REGEXP_REPEAT_MINMAX;
-    long repeatCount = isCounted ? Math.max(1, Math.max(expression.min, expression.max)) : 1;
-    return Math.min(size * repeatCount, Integer.MAX_VALUE);
   }
 }
