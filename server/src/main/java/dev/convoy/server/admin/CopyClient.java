@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs an operation on every copy of some shards, with one request per node. */
@@ -81,6 +82,37 @@ public final class CopyClient {
             });
   }
 
+  /**
+   * Makes one attempt to bring every copy of {@code indices} to all that its shard has committed,
+   * and another for each shard that has got a new copy meanwhile. A copy can have several reports.
+   */
+  public CompletableFuture<List<CopyReport>> waitUntilCommittedIsApplied(List<IndexInfo> indices) {
+    return waitUntilCommittedIsApplied(mapShards(indices, 0));
+  }
+
+  private CompletableFuture<List<CopyReport>> waitUntilCommittedIsApplied(
+      Map<ShardId, Long> unknownEnds) {
+    return waitUntilApplied(new CheckpointToken(CheckpointToken.NO_EPOCH, unknownEnds))
+        .thenComposeAsync(
+            reports -> {
+              Set<List<Object>> askedCopies =
+                  reports.stream().map(CopyReport::getKey).collect(Collectors.toSet());
+              ClusterState state = metadata.getState();
+              Map<ShardId, Long> changedShards = new HashMap<>(unknownEnds);
+              changedShards
+                  .keySet()
+                  .removeIf(
+                      shardId ->
+                          listCopies(state, shardId).stream()
+                              .allMatch(copy -> askedCopies.contains(copy.getKey())));
+              return changedShards.isEmpty()
+                  ? CompletableFuture.completedFuture(reports)
+                  : waitUntilCommittedIsApplied(changedShards)
+                      .thenApply(later -> Stream.concat(reports.stream(), later.stream()).toList());
+            },
+            selectExecutor(unknownEnds.size()));
+  }
+
   /** Returns the highest committed end that any of {@code reports} has for each shard. */
   public static Map<ShardId, Long> getCommittedEnds(List<CopyReport> reports) {
     Map<ShardId, Long> ends = new HashMap<>();
@@ -116,13 +148,17 @@ public final class CopyClient {
 
   public CompletableFuture<List<CopyReport>> run(
       Operation operation, List<IndexInfo> indices, long argument) {
+    return run(operation, mapShards(indices, argument));
+  }
+
+  private static Map<ShardId, Long> mapShards(List<IndexInfo> indices, long argument) {
     Map<ShardId, Long> argumentsByShard = new HashMap<>();
     for (IndexInfo index : indices) {
       for (int shard = 0; shard < index.getShardCount(); shard++) {
         argumentsByShard.put(new ShardId(index.getUuid(), shard), argument);
       }
     }
-    return run(operation, argumentsByShard);
+    return argumentsByShard;
   }
 
   /**

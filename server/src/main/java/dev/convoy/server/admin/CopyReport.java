@@ -47,6 +47,11 @@ public record CopyReport(
     return new CopyReport(index, shardId, node, role, newStatus);
   }
 
+  /** Returns a value that is equal for all reports of one copy. */
+  public List<Object> getKey() {
+    return List.of(shardId, node);
+  }
+
   public boolean hasFailed() {
     return !status.getError().isEmpty();
   }

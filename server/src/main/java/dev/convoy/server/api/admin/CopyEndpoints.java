@@ -88,24 +88,15 @@ final class CopyEndpoints {
         this::getStatistics);
   }
 
-  private CompletableFuture<RestResponse> refreshCopies(RestRequest request) {
-    return waitUntilCommittedIsApplied(request)
-        .thenApply(reports -> RestResponse.ofJson(summarizeShards(reports)));
-  }
-
   /** Applied operations are searchable at once, so a refresh only waits for lagging copies. */
-  private CompletableFuture<List<CopyReport>> waitUntilCommittedIsApplied(RestRequest request) {
-    return copies
-        .run(Operation.READ_STATE, request)
-        .thenCompose(
-            reports ->
-                copies.run(Operation.WAIT_UNTIL_APPLIED, CopyClient.getCommittedEnds(reports)));
+  private CompletableFuture<RestResponse> refreshCopies(RestRequest request) {
+    return maintainCopies(
+        TargetResolver.resolveIndices(metadata.getState(), request), List.of(), 0);
   }
 
   private CompletableFuture<RestResponse> flushCopies(RestRequest request) {
-    return waitUntilCommittedIsApplied(request)
-        .thenCompose(_ -> copies.run(Operation.FLUSH, request))
-        .thenApply(reports -> RestResponse.ofJson(summarizeShards(reports)));
+    return maintainCopies(
+        TargetResolver.resolveIndices(metadata.getState(), request), List.of(Operation.FLUSH), 0);
   }
 
   private CompletableFuture<RestResponse> mergeSegments(RestRequest request) {
@@ -118,19 +109,26 @@ final class CopyEndpoints {
     List<IndexInfo> indices = TargetResolver.resolveWithHiddenIndices(metadata.getState(), request);
     List<Operation> operations =
         List.of(Operation.FORCE_COMPACTION, Operation.FINISH_COMPACTION, Operation.FORCE_MERGE);
+    return maintainCopies(indices, operations, maxCount);
+  }
+
+  /** Runs {@code operations} in turn, once the copies have applied every acknowledged write. */
+  private CompletableFuture<RestResponse> maintainCopies(
+      List<IndexInfo> indices, List<Operation> operations, long argument) {
     // Each copy's first failure, or else its last report.
     Map<List<Object>, CopyReport> results = new LinkedHashMap<>();
     Consumer<CopyReport> addResult =
         copy ->
             results.merge(
-                List.of(copy.shardId(), copy.node()),
-                copy,
-                (earlier, later) -> earlier.hasFailed() ? earlier : later);
-    CompletableFuture<?> completion = waitUntilCommittedIsApplied(request);
+                copy.getKey(), copy, (earlier, later) -> earlier.hasFailed() ? earlier : later);
+    CompletableFuture<?> completion =
+        copies
+            .waitUntilCommittedIsApplied(indices)
+            .thenAccept(reports -> reports.forEach(addResult));
     for (Operation operation : operations) {
       completion =
           completion
-              .thenCompose(_ -> copies.run(operation, indices, maxCount))
+              .thenCompose(_ -> copies.run(operation, indices, argument))
               .thenAccept(reports -> reports.forEach(addResult));
     }
     return completion.thenApply(
