@@ -38,6 +38,15 @@ public record CheckpointToken(
   /** No cluster is in this epoch, so its token makes a read wait for every acknowledged write. */
   public static final long NO_EPOCH = 0;
 
+  /**
+   * No index has this UUID. Its position asks for every acknowledged write, and its marks name the
+   * leaders that acknowledged them.
+   */
+  public static final ShardId ALL_SHARDS = new ShardId(0, 0);
+
+  /** Half the limit of a request line, so that a read can send the token in its URL. */
+  private static final int MAX_LENGTH = 64 << 10;
+
   private static final int POSITIONS_VERSION = 1;
   private static final int MARKS_VERSION = 2;
   private static final int UNMERGED_DELETES_VERSION = 3;
@@ -73,6 +82,34 @@ public record CheckpointToken(
       throw ConvoyException.illegalArgument(
           "[min_checkpoint] is not the [_checkpoint] of a write response: "
               + malformed.getMessage());
+    }
+    return builder.build();
+  }
+
+  /** Returns the {@code _checkpoint} of a response's body. */
+  public String format() {
+    return shorten(toString(), MAX_LENGTH);
+  }
+
+  /** Returns {@code text}, which stands for this token, or else a short and stricter token. */
+  public String shorten(String text, int maxLength) {
+    return text.length() <= maxLength ? text : coverAllWrites().toString();
+  }
+
+  /**
+   * Returns a token that asks for every write which this one's leaders have acknowledged. A mark
+   * from before {@code epoch} is that of an operation which the leader of {@code epoch} held.
+   */
+  private CheckpointToken coverAllWrites() {
+    var builder = new Builder(NO_EPOCH);
+    builder.addShard(ALL_SHARDS, null, 0);
+    marks.values().stream()
+        .flatMap(shardMarks -> shardMarks.getEnds().keySet().stream())
+        .filter(branch -> branch.epoch() >= epoch)
+        .distinct()
+        .forEach(branch -> builder.addShard(ALL_SHARDS, branch, 1));
+    if (builder.marks.isEmpty() && epoch != NO_EPOCH) {
+      builder.addShard(ALL_SHARDS, new Branch(epoch, 0), 1);
     }
     return builder.build();
   }
@@ -136,10 +173,16 @@ public record CheckpointToken(
     int version = VERSIONS.checkVersion(input.readByte());
     boolean hasBranches = version >= MARKS_VERSION;
     builder.hasUnmergedDeletes |= version == UNMERGED_DELETES_VERSION;
-    builder.epoch = Math.min(builder.epoch, input.readVarLong());
+    long tokenEpoch = input.readVarLong();
+    builder.epoch = Math.min(builder.epoch, tokenEpoch);
     for (int groupCount = hasBranches ? input.readCount() : 1; groupCount > 0; groupCount--) {
       Branch branch = hasBranches ? Branch.readFrom(input) : null;
-      for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      int shardCount = input.readCount();
+      if (shardCount == 0 && tokenEpoch == NO_EPOCH) {
+        // Release 0.4.0 wrote this for every acknowledged write.
+        builder.addShard(ALL_SHARDS, null, 0);
+      }
+      for (int remaining = shardCount; remaining > 0; remaining--) {
         builder.addShard(input.readShardId(), branch, input.readVarLong());
       }
     }

@@ -84,6 +84,11 @@ public class ConvoyException extends RuntimeException {
     return status == 429;
   }
 
+  /** Returns whether clients are told to send the same request again. */
+  public boolean isRetryable() {
+    return isServerFailure() || isResourceExhausted();
+  }
+
   /** Only for encoding the error. */
   public int getStatus() {
     return status;

@@ -133,6 +133,9 @@ public final class PrimaryWriter implements ShardWriter {
           try {
             results.add(isFull(plan) ? RECORD_FULL : planItem(plan, item, index, records));
           } catch (ConvoyException e) {
+            if (e.isRetryable() && item.id() != null) {
+              plan.retryableErrorsById.putIfAbsent(item.id(), e);
+            }
             results.add(new Failure(e));
           }
         }
@@ -251,11 +254,13 @@ public final class PrimaryWriter implements ShardWriter {
     MergeSection section = createEventSection();
     if (id != null) {
       checkNotReserved(id);
+      ConvoyException earlierError = plan.retryableErrorsById.get(id);
+      if (earlierError != null) {
+        throw earlierError;
+      }
       current = plan.findDocument(id);
-      if (plan.waitingIds.contains(id)
-          || (current != null && eventRules.defersWrite(item, current.seqNo()))
+      if ((current != null && eventRules.defersWrite(item, current.seqNo()))
           || (index.getIncomplete() && dependsOnTail(item, current, records))) {
-        plan.waitingIds.add(id);
         throw WriteErrors.createOutstandingTailError(id);
       }
       if (index.getIncomplete()

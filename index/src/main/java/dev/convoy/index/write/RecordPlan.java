@@ -19,10 +19,8 @@ import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +44,8 @@ final class RecordPlan {
   /** If present, the error of every source that has an unmapped field. */
   @Nullable ConvoyException newFieldRefusal;
 
-  /** The ids of the items that wait for a tail. Later items of these ids wait with them. */
-  final Set<String> waitingIds = new HashSet<>();
+  /** The errors of items that will run again. Later items of their ids fail with them. */
+  final Map<String, ConvoyException> retryableErrorsById = new HashMap<>();
 
   private final RecordEncoder encoder;
   private final PreparedDocuments preparedDocuments;

@@ -9,9 +9,12 @@ import static dev.convoy.model.WriteItem.Type.UPDATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.index.ShardWriter;
 import dev.convoy.index.ShardWriter.MappingUpdateRequired;
 import dev.convoy.index.ShardWriter.Prepared;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
@@ -60,6 +63,22 @@ class PrimaryWriterTest {
             "CREATED 6 v1");
     assertSource("a", "{'n':5}");
     assertSource("b", "{'n':6}");
+  }
+
+  @Test
+  void itemDoesNotOvertakeOneOfItsIdThatTheClientMustRepeat() throws IOException {
+    var prepared =
+        (ShardWriter.Prepared)
+            shard.writer.prepareWithoutNewFields(
+                new RequestId(1, 1),
+                List.of(
+                    createItem(INDEX, "a", "{'unmapped':1}"),
+                    createItem(INDEX, "a", "{}"),
+                    createItem(INDEX, "b", "{}")),
+                shard.index,
+                new ConvoyException(ErrorCode.CATALOG_FULL, "the catalog is full"));
+
+    assertThat(summarizeResults(prepared.results())).containsExactly("429", "429", "CREATED 0 v1");
   }
 
   @Test

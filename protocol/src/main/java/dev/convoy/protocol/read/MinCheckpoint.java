@@ -1,5 +1,7 @@
 package dev.convoy.protocol.read;
 
+import static dev.convoy.model.CheckpointToken.ALL_SHARDS;
+
 import dev.convoy.model.AccessPatterns;
 import dev.convoy.model.Branch;
 import dev.convoy.model.CheckpointToken;
@@ -34,14 +36,12 @@ import org.jspecify.annotations.Nullable;
 public record MinCheckpoint(CheckpointToken token) {
   public static final MinCheckpoint NONE = new MinCheckpoint(new CheckpointToken(0, Map.of()));
 
-  /** No index has this UUID. See {@link #addLeaderWrites}. */
-  private static final ShardId ALL_SHARDS = new ShardId(0, 0);
-
   /**
-   * Makes a token that asks for every acknowledged write name the leader that acknowledged them.
-   * Another leader satisfies it only with the proof of that epoch.
+   * Makes a token of {@link CheckpointToken#NO_EPOCH} ask for every write that the leader of {@code
+   * cluster} has acknowledged. Another leader satisfies it only with the proof of that epoch.
    */
   public static void addLeaderWrites(CheckpointToken.Builder token, ClusterInfo cluster) {
+    token.addShard(ALL_SHARDS, null, 0);
     if (Completeness.isTracked(cluster)) {
       token.addShard(ALL_SHARDS, getBaseBranch(cluster), 1);
     }
@@ -178,7 +178,7 @@ public record MinCheckpoint(CheckpointToken token) {
   private boolean mayLackUnnamedLeader(ClusterInfo cluster, Freshness catalog) {
     return token.epoch() == 0
         && token.hasPositions()
-        && !token.committedEnds().containsKey(ALL_SHARDS)
+        && !token.marks().containsKey(ALL_SHARDS)
         && cluster.getEpoch() != Epochs.FIRST
         && (catalog.incomplete()
             || cluster.getLeadership().getEpochsList().stream()

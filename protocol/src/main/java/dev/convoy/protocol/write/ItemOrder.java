@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the items of one id in request order across the steps of a request. An item that got a 5xx
- * may still be logged or run again, and would then overwrite a later one.
+ * may still be logged or run again, and the client repeats one that got a 429. Either would then
+ * overwrite a later one.
  */
 final class ItemOrder {
   private final ClusterState state;
@@ -37,9 +38,14 @@ final class ItemOrder {
   void addResult(BulkItem item) {
     if (item.getWrite().id() != null
         && item.getResult() instanceof WriteResult.Failure(ConvoyException error)
-        && error.isServerFailure()) {
+        && error.isRetryable()) {
       if (error.hasCode(ErrorCode.TAIL_OUTSTANDING)) {
         errors.putIfAbsent(createKey(item), error);
+      } else if (error.isResourceExhausted()) {
+        errors.merge(
+            createKey(item),
+            error,
+            (earlier, later) -> earlier.hasCode(ErrorCode.TAIL_OUTSTANDING) ? later : earlier);
       } else {
         errors.put(
             createKey(item),

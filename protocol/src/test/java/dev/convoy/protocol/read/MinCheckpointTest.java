@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The token names an index that a follower's current and complete catalog lacks. */
 class MinCheckpointTest {
@@ -52,12 +53,21 @@ class MinCheckpointTest {
         .isTrue();
   }
 
-  @Test
-  void tokenOfAllWritesNeedsItsLeaderOrTheProofOfItsEpoch() {
-    var builder = new CheckpointToken.Builder(0);
-    MinCheckpoint.addLeaderWrites(
-        builder, createCluster(EPOCH, EPOCH, createRecord(EPOCH)).build());
-    var checkpoint = new MinCheckpoint(CheckpointToken.parse(builder.build().toString()));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tokenOfAllWritesNeedsItsLeaderOrTheProofOfItsEpoch(boolean isShortened) {
+    ClusterInfo leader = createCluster(EPOCH, EPOCH, createRecord(EPOCH)).build();
+    var builder = new CheckpointToken.Builder(isShortened ? EPOCH : 0);
+    if (isShortened) {
+      builder.addShard(
+          new ShardId(1, 0), new Branch(EPOCH, leader.getLeadership().getBaseIncarnation()), 9);
+    } else {
+      MinCheckpoint.addLeaderWrites(builder, leader);
+    }
+    CheckpointToken token = builder.build();
+    var checkpoint =
+        new MinCheckpoint(
+            CheckpointToken.parse(token.shorten(token.toString(), isShortened ? 0 : 1000)));
     var incomplete = new Freshness(0, false, true);
 
     ClusterState sameLeader = createState(createCluster(EPOCH, EPOCH, createRecord(EPOCH)));

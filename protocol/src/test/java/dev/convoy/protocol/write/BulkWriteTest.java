@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RequestId;
@@ -98,6 +99,18 @@ class BulkWriteTest implements WriteHost {
     assertThat(listSentIds()).containsExactly("a", "b");
     assertThat(later.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
     assertThat(unrelated.getResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void itemIsNotSentAfterOneOfItsIdThatTheClientMustRepeat() {
+    BulkItem later = createItem(INDEX, "orders", "a");
+    startBulk(createItem(INDEX, "orders", "a"), later, createItem(INDEX, "orders", "b"));
+
+    answerLastWrite(new WriteResult.Failure(ConvoyException.overloaded("the queue is full")));
+    answerLastWrite(CREATED);
+
+    assertThat(listSentIds()).containsExactly("a", "b");
+    assertThat(later.hasFailedWith(ErrorCode.OVERLOADED)).isTrue();
   }
 
   @Test

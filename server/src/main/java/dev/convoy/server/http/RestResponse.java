@@ -33,13 +33,9 @@ public record RestResponse(
   /** Proxies refuse a response whose headers exceed their buffer, which is often 4 KiB. */
   private static final int MAX_CHECKPOINT_LENGTH = 2048;
 
-  /** Adds the header for {@code token}. A long token is replaced by one that covers every write. */
-  public RestResponse withCheckpoint(String token) {
-    return withHeader(
-        "X-Convoy-Checkpoint",
-        token.length() <= MAX_CHECKPOINT_LENGTH
-            ? token
-            : new CheckpointToken(CheckpointToken.NO_EPOCH, Map.of()).toString());
+  /** Adds the header for {@code token}, whose {@link CheckpointToken#format} is {@code text}. */
+  public RestResponse withCheckpoint(CheckpointToken token, String text) {
+    return withHeader("X-Convoy-Checkpoint", token.shorten(text, MAX_CHECKPOINT_LENGTH));
   }
 
   public static RestResponse ofJson(JsonNode body) {

@@ -137,6 +137,10 @@ class ReleasedDataTest {
   private void extractArchive(String name) throws IOException {
     try (var archive = new ZipInputStream(ReleasedDataTest.class.getResourceAsStream(name))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        // With its birth marker, an extracted directory would count as a restored backup.
+        if (entry.getName().endsWith("/birth")) {
+          continue;
+        }
         Path file = cluster.getControl().getDirectory().resolve(entry.getName());
         Files.createDirectories(file.getParent());
         Files.copy(archive, file);

@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -162,11 +163,27 @@ record DeleteByQueryEndpoint(
     }
 
     /** The 404 of a lost point in time would tell the client that nothing is left to delete. */
-    private static Throwable translateFailure(Throwable failure) {
-      return RestErrors.translate(failure).hasCode(ErrorCode.SEARCH_CONTEXT_MISSING)
+    private Throwable translateFailure(Throwable failure) {
+      ConvoyException error = RestErrors.translate(failure);
+      if (error.hasCode(ErrorCode.SEARCH_CONTEXT_MISSING)) {
+        return ConvoyException.shardUnavailable(
+            "a node lost the request's point in time, so matches may remain; repeat the request");
+      }
+      return deniesDeletions(error.getStatus())
           ? ConvoyException.shardUnavailable(
-              "a node lost the request's point in time, so matches may remain; repeat the request")
+              "the request failed after deleting %d documents, so repeat it: %s"
+                  .formatted(deletedCount, error.getReason()))
           : failure;
+    }
+
+    /**
+     * Returns whether {@code errorStatus} would falsely say that nothing was deleted. Clients
+     * expect a conflict or a refused key to end the request midway.
+     */
+    private boolean deniesDeletions(int errorStatus) {
+      return deletedCount > 0
+          && errorStatus / 100 == 4
+          && !Set.of(401, 403, 409).contains(errorStatus);
     }
 
     /** Covers every searched shard, since an earlier request may have deleted the matches there. */
@@ -189,13 +206,7 @@ record DeleteByQueryEndpoint(
       ClusterState state = opened.state();
 
       Scroll scroll = Scroll.start(opened, firstPage);
-      scroll.pointInTime().nodesByShard().keySet().stream()
-          .findAny()
-          .ifPresent(
-              shardId -> {
-                token.addShard(shardId, null, 0);
-                MinCheckpoint.addLeaderWrites(token, state.cluster());
-              });
+      MinCheckpoint.addLeaderWrites(token, state.cluster());
       for (IndexInfo index : scroll.pointInTime().listExistingIndices(state)) {
         pinnedUuidsByName.put(index.getName(), index.getUuid());
       }
@@ -311,6 +322,7 @@ record DeleteByQueryEndpoint(
     }
 
     private RestResponse renderResponse(CheckpointToken checkpoint) {
+      String checkpointText = checkpoint.format();
       ObjectNode response =
           Json.MAPPER
               .createObjectNode()
@@ -324,10 +336,11 @@ record DeleteByQueryEndpoint(
               .put("throttled_millis", 0)
               .put("requests_per_second", -1.0)
               .put("throttled_until_millis", 0)
-              .put("_checkpoint", checkpoint.toString());
+              .put("_checkpoint", checkpointText);
       response.putObject("retries").put("bulk", 0).put("search", 0);
-      return RestResponse.ofJson(status, response.set("failures", failures))
-          .withCheckpoint(checkpoint.toString());
+      return RestResponse.ofJson(
+              deniesDeletions(status) ? 503 : status, response.set("failures", failures))
+          .withCheckpoint(checkpoint, checkpointText);
     }
   }
 }

@@ -93,12 +93,12 @@ public final class WriteResponses {
 
   private static RestResponse finishResponse(
       int status, StringBuilder json, CheckpointToken token, Format format) {
-    String checkpoint = token.toString();
+    String checkpoint = token.format();
     if (format.hasCheckpoint) {
       json.append(",\"_checkpoint\":\"").append(checkpoint).append('"');
     }
     return RestResponse.ofJson(status, json.append('}').toString().getBytes(StandardCharsets.UTF_8))
-        .withCheckpoint(checkpoint);
+        .withCheckpoint(token, checkpoint);
   }
 
   private static void appendItem(StringBuilder json, BulkItem item, Format format) {

@@ -32,6 +32,8 @@ final class DeleteByQueryTest extends ReadClusterTestCase {
   private final List<BulkItem> deletes = new CopyOnWriteArrayList<>();
   private final Set<String> changedIds = new HashSet<>();
   private boolean isIndexMissing;
+  private String overloadedId = "";
+  private boolean failsWholeBatch;
 
   @BeforeEach
   void writeDocuments() throws IOException {
@@ -64,6 +66,16 @@ final class DeleteByQueryTest extends ReadClusterTestCase {
     changedIds.add("d2");
 
     assertThat(delete("scroll_size=1&" + parameter, ALL + "," + option).status()).isEqualTo(status);
+    assertThat(deletes).hasSize(deletedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d4,false,429,0", "d2,false,503,2", "d4,true,429,0", "d2,true,503,2"})
+  void statusDeniesNoDeletion(String id, boolean failsBatch, int status, int deletedCount) {
+    overloadedId = id;
+    failsWholeBatch = failsBatch;
+
+    assertThat(delete("scroll_size=1", ALL).status()).isEqualTo(status);
     assertThat(deletes).hasSize(deletedCount);
   }
 
@@ -127,7 +139,13 @@ final class DeleteByQueryTest extends ReadClusterTestCase {
   }
 
   private void completeDelete(BulkItem item) {
-    if (isIndexMissing) {
+    if (overloadedId.equals(item.getWrite().id())) {
+      ConvoyException error = ConvoyException.overloaded("the queue is full");
+      if (failsWholeBatch) {
+        throw error;
+      }
+      item.fail(error);
+    } else if (isIndexMissing) {
       item.fail(ConvoyException.indexNotFound(item.getTarget()));
     } else if (changedIds.contains(item.getWrite().id())) {
       item.fail(new ConvoyException(ErrorCode.VERSION_CONFLICT, "changed"));
