@@ -73,6 +73,9 @@ public enum Capability {
 
   /** A sealed record keeps its operation set if a join has refused one of those operations. */
   SEALED_OPERATION_SETS(FeatureLevel.CORRECTIONS),
+
+  /** Another operation replaces a removal of snapshots that fails to delete its objects. */
+  REPLACEABLE_REMOVALS(FeatureLevel.CORRECTIONS),
   ;
 
   private final FeatureLevel level;
