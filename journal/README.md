@@ -119,6 +119,7 @@ The [manual](../README.md#manual) describes today's.
 | [migration-features](migration-features.md) | Component templates, aliases, addresses and highlighting |
 | [template-types](template-types.md) | The field types of ECS |
 | [write-aliases](write-aliases.md) | Writes through an alias |
+| [names-in-writes-and-merges](names-in-writes-and-merges.md) | Who resolves a name, and how aliases merge |
 | [composite](composite.md) | Paged buckets, pipelines and their scripts |
 | [diagnostics](diagnostics.md) | Follower lag on the leader, tasks and the slow log |
 | [external-versions](external-versions.md) | Redelivered records, also across a failover |

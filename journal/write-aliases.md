@@ -11,7 +11,6 @@ Index swaps and Kafka Connect write to an alias, which got 400.
 
 After it is resolved, an item is an ordinary write, so retries, rollovers, sealed generations and erasure need no rule of their own.
 
-A follower tells the leader which names the key may write to. If the leader resolves the alias to a member that is not among them, the answer is 503 and not 403, because the follower
-may only be behind. Keys with `write` on `*` never see that.
+Forwarding and merges have [further rules](names-in-writes-and-merges.md).
 
 `WriteAliasTest` covers a follower, a stream, and swaps on both sides of a partition. The simulator changes aliases but does not set the flag or write through them.

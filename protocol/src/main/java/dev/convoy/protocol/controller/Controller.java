@@ -214,7 +214,8 @@ public final class Controller {
       case DELETE_RESOURCE -> Resources.delete(transaction, command.getDeleteResource());
       case UPDATE_ALIASES -> Aliases.update(transaction, command.getUpdateAliases());
       case CREATE_INDEX -> Indices.create(transaction, command.getCreateIndex());
-      case AUTO_CREATE -> Streams.autoCreate(transaction, command.getAutoCreate());
+      case AUTO_CREATE ->
+          Streams.autoCreate(transaction, command.getAutoCreate(), command.getRequiresDataStream());
       case CREATE_STREAM -> Streams.create(transaction, command.getCreateStream());
       case DELETE_STREAM -> {
         DeletedIndices.recordStream(transaction, command.getDeleteStream(), command.getPurge());

@@ -7,6 +7,7 @@ import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public final class BulkItem {
   private @Nullable WriteResult result;
   private @Nullable String forwardedTo;
   private Map<TargetRequirement, Boolean> requirements = Map.of();
+  private boolean isAliasMember;
 
   /** The shard that gave an item its result. {@code shardId} is the one of its generated ids. */
   public record Destination(String indexName, ShardId shardId, int voterCount) {}
@@ -53,9 +55,14 @@ public final class BulkItem {
   }
 
   public static List<BulkItem> copyWithoutResults(List<BulkItem> items) {
-    return items.stream()
-        .map(item -> new BulkItem(item.target, item.indexUuid, item.write))
-        .toList();
+    return items.stream().map(BulkItem::copyWithoutResult).toList();
+  }
+
+  private BulkItem copyWithoutResult() {
+    var copy = new BulkItem(target, indexUuid, write);
+    copy.requirements = requirements;
+    copy.isAliasMember = isAliasMember;
+    return copy;
   }
 
   /** Returns null until the item has failed or committed. */
@@ -75,9 +82,18 @@ public final class BulkItem {
     return write;
   }
 
-  /** Returns the requirements that the item's action line sets or lifts. */
-  public Map<TargetRequirement, Boolean> getRequirements() {
-    return requirements;
+  public boolean hasRequirement(TargetRequirement requirement) {
+    return requirements.getOrDefault(requirement, false);
+  }
+
+  /** Sets those of the request's {@code defaults} that the action line neither sets nor lifts. */
+  public void inheritRequirements(Map<TargetRequirement, Boolean> defaults) {
+    if (requirements.isEmpty()) {
+      requirements = defaults;
+    } else {
+      requirements = new HashMap<>(requirements);
+      defaults.forEach(requirements::putIfAbsent);
+    }
   }
 
   public void setRequirements(Map<TargetRequirement, Boolean> newRequirements) {
@@ -93,14 +109,30 @@ public final class BulkItem {
     return result != null && WriteErrors.hasCode(result, code);
   }
 
+  /** The deletion of an alias's member gives 503, since the alias may have another one by now. */
   public void complete(WriteResult newResult, @Nullable Destination newDestination) {
-    result = newResult;
+    result =
+        isAliasMember && WriteErrors.hasCode(newResult, ErrorCode.INDEX_NOT_FOUND)
+            ? new WriteResult.Failure(
+                ConvoyException.shardUnavailable(
+                    "the alias's write index [" + target + "] does not exist in this cluster"))
+            : newResult;
     destination = newDestination;
   }
 
-  /** Replaces an alias by its member, for all later steps and retries. */
-  void resolveAlias(String member) {
+  /** Returns whether the target is the member of an alias that the client named. */
+  public boolean isAliasMember() {
+    return isAliasMember;
+  }
+
+  /**
+   * Replaces an alias by its member, for all later steps, retries and hops. The alias has met the
+   * item's requirements.
+   */
+  public void resolveAlias(String member) {
     target = member;
+    isAliasMember = true;
+    requirements = Map.of();
   }
 
   /** Lets an item that is known not to be stored run again. */

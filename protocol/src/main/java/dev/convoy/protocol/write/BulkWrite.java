@@ -10,12 +10,9 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.Resource;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -86,30 +83,8 @@ public final class BulkWrite {
     this.token = new CheckpointToken.Builder(host.getState().cluster().getEpoch());
   }
 
-  /** Returns the unknown targets, and whether each is to be created. */
-  public static Map<String, Boolean> findMissingTargets(
-      ClusterState state, List<BulkItem> items, WriteAccess access) {
-    Map<String, WriteTarget> targets = new HashMap<>();
-    Map<String, Boolean> missing = new HashMap<>();
-    for (BulkItem item : items) {
-      if (item.getResult() == null) {
-        WriteTarget target =
-            targets.computeIfAbsent(item.getTarget(), name -> new WriteTarget(state, name, access));
-        if (target.isMissing() && target.isPermitted(item.getWrite())) {
-          missing.merge(
-              item.getTarget(), target.shouldBeCreated(item.getWrite()), Boolean::logicalOr);
-        }
-      }
-    }
-    return missing;
-  }
-
-  public static boolean isMissingTarget(ClusterState state, String name) {
-    return new WriteTarget(state, name, WriteAccess.UNRESTRICTED).isMissing();
-  }
-
   public void start() {
-    resolveAliases();
+    new TargetResolution(host.getState(), request.access).resolveItems(request.items);
     new ItemOrder(host.getState()).propagateFailures(request.items);
     resetDeadline();
     startStep();
@@ -130,29 +105,6 @@ public final class BulkWrite {
     }
   }
 
-  /**
-   * Binds all items of an alias to one member, so that a swap cannot reorder or duplicate them. A
-   * follower's mirror of an alias may be outdated, so it leaves that to the leader.
-   */
-  private void resolveAliases() {
-    ClusterState state = host.getState();
-    Map<String, WriteTarget> targets = new HashMap<>();
-    for (BulkItem item : request.items) {
-      if (item.getResult() == null
-          && item.getIndexUuid() == BulkItem.ANY_INDEX
-          && state.findResource(Resource.Kind.ALIAS, item.getTarget()) != null) {
-        try {
-          targets
-              .computeIfAbsent(
-                  item.getTarget(), name -> new WriteTarget(state, name, request.access))
-              .resolveAlias(item);
-        } catch (ConvoyException refusal) {
-          item.fail(refusal);
-        }
-      }
-    }
-  }
-
   private void checkTailWait() {
     ClusterInfo cluster = host.getState().cluster();
     if (host.getNowNanos() - deadlineNanos >= 0 || host.isWriteLeaseLost()) {
@@ -162,6 +114,8 @@ public final class BulkWrite {
         || !OutstandingTails.awaitsFormerLeader(cluster)) {
       tailRetryNanos = OptionalLong.empty();
       request.items.stream().filter(BulkWrite::awaitsTail).forEach(BulkItem::clearResult);
+      new TargetResolution(host.getState(), request.access).resolveItemsAgain(request.items);
+      new ItemOrder(host.getState()).propagateFailures(request.items);
       firstPendingPosition = 0;
       startStep();
     }

@@ -19,7 +19,9 @@ import dev.convoy.protocol.controller.settings.ClusterSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -226,10 +228,7 @@ public final class ForwardedWrite {
   private void applyResponse(Response response, Runnable onAnswer) {
     switch (response) {
       case Answered answer -> {
-        for (int i = 0; i < part.size(); i++) {
-          BulkItem answered = answer.items.get(i);
-          part.get(i).complete(requireNonNull(answered.getResult()), answered.getDestination());
-        }
+        copyResults(answer.items);
         token.addToken(answer.token);
         failSuccessorsOfPart();
         onAnswer.run();
@@ -239,6 +238,28 @@ public final class ForwardedWrite {
           failItems(
               createLeaderError(error.getReason()), !error.hasCode(ErrorCode.NO_WRITABLE_LEADER));
       case Lost lost -> failItems(createLeaderError(lost.reason), lost.possiblyDelivered);
+    }
+  }
+
+  /** Also binds the later items of an alias to the member that the leader chose for this part. */
+  private void copyResults(List<BulkItem> answeredItems) {
+    Map<String, String> membersByAlias = new HashMap<>();
+    for (int i = 0; i < part.size(); i++) {
+      BulkItem answered = answeredItems.get(i);
+      BulkItem item = part.get(i);
+      if (answered.isAliasMember() && !item.isAliasMember()) {
+        membersByAlias.put(item.getTarget(), answered.getTarget());
+        item.resolveAlias(answered.getTarget());
+      }
+      item.complete(requireNonNull(answered.getResult()), answered.getDestination());
+    }
+    for (BulkItem item : remainingItems) {
+      String member = membersByAlias.get(item.getTarget());
+      if (member != null
+          && item.getIndexUuid() == BulkItem.ANY_INDEX
+          && !item.hasRequirement(TargetRequirement.DATA_STREAM)) {
+        item.resolveAlias(member);
+      }
     }
   }
 

@@ -14,7 +14,9 @@ public interface WriteAccess {
    */
   boolean permitsWrite(String accessName, boolean onlyAdds);
 
-  /** Returns whether the permitted names are those that a follower found in its own catalog. */
+  /**
+   * Returns whether the permitted names are only those that a follower found in its own catalog.
+   */
   default boolean isForwarded() {
     return false;
   }

@@ -15,8 +15,10 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.catalog.BackingIndexNames;
+import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.merge.PendingAliases;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -36,10 +38,12 @@ final class WriteTarget {
   private final ClusterState state;
   private final String name;
   private final WriteAccess access;
+  private final @Nullable Resource alias;
   private final @Nullable String aliasMember;
   private final boolean mayAdd;
   private final boolean mayChange;
   private final @Nullable IndexInfo index;
+  private @Nullable Boolean hasStreamTemplate;
   private int generatedIdCount;
   private int firstShard;
 
@@ -53,7 +57,8 @@ final class WriteTarget {
             : state.indices().get(stream.getIndexUuids(stream.getIndexUuidsCount() - 1));
     String accessName = index == null ? name : ClusterState.getAccessName(index);
     this.access = access;
-    this.aliasMember = index == null ? Aliases.findWriteTarget(state, name) : null;
+    this.alias = index == null ? state.findResource(Resource.Kind.ALIAS, name) : null;
+    this.aliasMember = alias != null ? Aliases.findWriteTarget(state, name) : null;
     this.mayChange = access.permitsWrite(accessName, false);
     this.mayAdd = mayChange || access.permitsWrite(accessName, true);
   }
@@ -63,17 +68,42 @@ final class WriteTarget {
   }
 
   /**
-   * Returns whether {@code write} creates this missing target. A delete never does. While a former
-   * leader may have the index, only a write that can add a document to a new one does.
+   * Returns whether {@code item} creates this target. A delete does so only for the tombstone of an
+   * external version. While a former leader may have the index, only a write that a new one would
+   * store does.
    */
-  boolean shouldBeCreated(WriteItem write) {
-    // A follower's refusal to create a plain index makes it forward the item.
-    if (OutstandingTails.awaitsFormerLeader(state.cluster())
-        && (!BackingIndexNames.parseStreamName(name).equals(name)
-            || (Leadership.isLeader(state.cluster()) && !canAppend(write)))) {
+  boolean shouldBeCreated(BulkItem item) {
+    WriteItem write = item.getWrite();
+    if (!isMissing()
+        || item.isAliasMember()
+        || item.hasRequirement(TargetRequirement.ALIAS)
+        || isPending()) {
       return false;
     }
-    return write.type() != WriteItem.Type.DELETE;
+    if (item.hasRequirement(TargetRequirement.DATA_STREAM) && !hasStreamTemplate()) {
+      return false;
+    }
+    if (write.type() == WriteItem.Type.DELETE) {
+      return write.externalVersion() != null && !isBackingIndexName() && !hasStreamTemplate();
+    }
+    // A follower's refusal to create a plain index makes it forward the item.
+    return !OutstandingTails.awaitsFormerLeader(state.cluster())
+        || (!isBackingIndexName() && (!Leadership.isLeader(state.cluster()) || canAppend(write)));
+  }
+
+  /**
+   * Returns whether {@code item} gets a final refusal or creates an index because of what this
+   * state lacks, which an acknowledged change may have added since.
+   */
+  boolean dependsOnAbsence(BulkItem item) {
+    return isMissing()
+        || findUnmetRequirement(item) != null
+        || (isAlias() && aliasMember == null && !isMirroredAlias());
+  }
+
+  /** Returns whether this follower sends {@code item} on, whatever the leader's catalog has. */
+  boolean isCreatedByLeader(BulkItem item) {
+    return shouldBeCreated(item) && !isBackingIndexName() && !Following.isLocalName(state, name);
   }
 
   boolean isPermitted(WriteItem write) {
@@ -81,12 +111,23 @@ final class WriteTarget {
   }
 
   /**
-   * Points {@code item} at the member that takes this alias's writes, or throws the item's error.
-   * It needs the privilege on both names. {@link #getWritableIndex} refuses an item that stays
-   * unchanged.
+   * Checks the requirements of {@code item} and points it at the member that takes this alias's
+   * writes, or throws the item's error. It needs the privilege on both names. A follower's mirror
+   * of an alias may be outdated, so it leaves the member to the leader. {@link #getWritableIndex}
+   * refuses an item of an alias that stays unchanged.
    */
-  void resolveAlias(BulkItem item) {
-    if (aliasMember == null || !isPermitted(item.getWrite())) {
+  void resolveItem(BulkItem item) {
+    if (!isPermitted(item.getWrite()) || item.isAliasMember()) {
+      return;
+    }
+    if (isPending()) {
+      throw WriteErrors.createOutstandingTailError(name);
+    }
+    TargetRequirement unmet = findUnmetRequirement(item);
+    if (unmet != null) {
+      throw createRefusal(ErrorCode.INDEX_NOT_FOUND, unmet.describeViolation(name));
+    }
+    if (aliasMember == null || isMirroredAlias() || item.getIndexUuid() != BulkItem.ANY_INDEX) {
       return;
     }
     if (!access.permitsWrite(aliasMember, item.getWrite().onlyAdds())) {
@@ -99,25 +140,65 @@ final class WriteTarget {
                   + name
                   + "]");
     }
-    if (!isMirroredAlias()) {
-      item.resolveAlias(aliasMember);
+    item.resolveAlias(aliasMember);
+  }
+
+  /** A delete stores no document, so its requirements only keep it from creating the target. */
+  private @Nullable TargetRequirement findUnmetRequirement(BulkItem item) {
+    if (item.getWrite().type() == WriteItem.Type.DELETE) {
+      return null;
     }
+    if (item.hasRequirement(TargetRequirement.ALIAS) && !isAlias()) {
+      return TargetRequirement.ALIAS;
+    }
+    return item.hasRequirement(TargetRequirement.DATA_STREAM)
+            && stream == null
+            && !(isMissing() && hasStreamTemplate())
+        ? TargetRequirement.DATA_STREAM
+        : null;
+  }
+
+  /** A 400 or 404 makes shippers discard the event, so it needs a catalog that lacks nothing. */
+  private ConvoyException createRefusal(ErrorCode code, String reason) {
+    return Leadership.isLeader(state.cluster())
+            && !OutstandingTails.awaitsFormerLeader(state.cluster())
+        ? new ConvoyException(code, reason)
+        : ConvoyException.shardUnavailable(reason + "; this cluster's catalog may be behind");
   }
 
   private ConvoyException createAliasError() {
     if (isMirroredAlias()) {
       return Following.createWriteError(state.cluster(), name);
     }
-    return aliasMember != null
-        ? ConvoyException.shardUnavailable("alias [" + name + "] changed during the request")
-        : ConvoyException.illegalArgument(
-            "no write index is defined for alias ["
-                + name
-                + "]; set [is_write_index] on one of its members");
+    if (aliasMember != null) {
+      return ConvoyException.shardUnavailable("alias [" + name + "] changed during the request");
+    }
+    String reason =
+        "no write index is defined for alias [%s]; set [is_write_index] on one of its members"
+            .formatted(name);
+    // A follower owns an alias that it does not mirror.
+    return Leadership.isLeader(state.cluster())
+        ? createRefusal(ErrorCode.ILLEGAL_ARGUMENT, reason)
+        : ConvoyException.illegalArgument(reason);
+  }
+
+  private boolean isPending() {
+    return index == null && PendingAliases.isPending(state.cluster(), name);
+  }
+
+  private boolean isBackingIndexName() {
+    return !BackingIndexNames.parseStreamName(name).equals(name);
+  }
+
+  /** Matching all templates is too slow for each item of a bulk. */
+  private boolean hasStreamTemplate() {
+    if (hasStreamTemplate == null) {
+      hasStreamTemplate = Streams.hasTemplate(state, name);
+    }
+    return hasStreamTemplate;
   }
 
   private boolean isMirroredAlias() {
-    Resource alias = state.findResource(Resource.Kind.ALIAS, name);
     return alias != null && alias.getFollowed() && !Leadership.isLeader(state.cluster());
   }
 
@@ -167,8 +248,13 @@ final class WriteTarget {
     return new ShardId(writeIndex.getUuid(), Math.floorMod(run, writeIndex.getShardCount()));
   }
 
+  /** A stream or an index hides an alias of its name. */
   private boolean isAlias() {
-    return state.findResource(Resource.Kind.ALIAS, name) != null;
+    return alias != null;
+  }
+
+  static boolean hasEffectOnNewIndex(WriteItem write) {
+    return canAppend(write) || write.externalVersion() != null;
   }
 
   private static boolean canAppend(WriteItem write) {

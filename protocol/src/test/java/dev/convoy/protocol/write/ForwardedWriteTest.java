@@ -106,6 +106,19 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
   }
 
   @Test
+  void laterPartsGoToTheMemberThatTheLeaderChoseForTheFirst() {
+    BulkItem answered = createItem();
+    answered.resolveAlias("member");
+    answered.complete(CREATED, null);
+
+    sentRequests.getLast().callback.accept(new Answered(List.of(answered), TOKEN));
+
+    assertThat(sentRequests.getLast().request.items())
+        .containsExactly(items.getLast())
+        .allMatch(item -> item.isAliasMember() && item.getTarget().equals("member"));
+  }
+
+  @Test
   void rebuiltClusterAtTheAddressOfTheLeaderRefusesTheRequest() {
     home.setUuid("second");
 

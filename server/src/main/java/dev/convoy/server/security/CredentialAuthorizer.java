@@ -9,6 +9,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.ForwardedCredential;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.WritePatterns;
 import dev.convoy.protocol.controller.catalog.Revocations;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.Grants;
@@ -128,6 +129,14 @@ final class CredentialAuthorizer implements Authorizer {
     public boolean hasPrivilege(Privilege privilege, String name) {
       return credential.hasPrivilege(
           privilege, pattern -> AccessPatterns.grantsName(pattern, name));
+    }
+
+    @Override
+    public WritePatterns findWritePatterns() {
+      return WritePatterns.newBuilder()
+          .addAllCreateDoc(credential.getPatterns(Privilege.CREATE_DOC))
+          .addAllWrite(credential.getPatterns(Privilege.WRITE))
+          .build();
     }
   }
 }

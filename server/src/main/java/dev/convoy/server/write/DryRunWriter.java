@@ -18,6 +18,7 @@ import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.CoordinatorState;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
+import dev.convoy.protocol.write.TargetResolution;
 import dev.convoy.protocol.write.WriteHost;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -80,7 +81,7 @@ public final class DryRunWriter implements WriteHost {
   /** Gives every item a result, on the calling thread. */
   public CheckpointToken writeItems(List<BulkItem> items) {
     var options = new WriteOptions(WriteOptions.DEFAULT_TIMEOUT, false, _ -> true);
-    var _ = BulkWrite.findMissingTargets(state, items, options);
+    var _ = new TargetResolution(state, options).listPreparations(items);
     var token = new CompletableFuture<CheckpointToken>();
     var request = new BulkWrite.Request(items, options, options.timeout(), Long.MAX_VALUE);
     new BulkWrite(this, coordinator, request, token::complete).start();

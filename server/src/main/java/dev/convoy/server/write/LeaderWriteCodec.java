@@ -12,23 +12,19 @@ import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.model.proto.LeaderWriteResponse;
-import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ForwardedWrite;
+import dev.convoy.protocol.write.TargetRequirement;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** The payloads of {@code LEADER_WRITE}. */
 public final class LeaderWriteCodec {
-  private static final String ANY_NAME = "*";
-
   private LeaderWriteCodec() {}
 
   /** Every item must have passed the access check under {@code options}. */
@@ -43,13 +39,16 @@ public final class LeaderWriteCodec {
     if (options.forwardedCredential() != null) {
       request.setCredential(options.forwardedCredential());
     }
-    Set<String> targets = new HashSet<>();
+    ForwardedGrants.encode(state, forwarded.items(), options, request);
     for (BulkItem item : forwarded.items()) {
       WriteItem write = item.getWrite();
       LeaderWriteRequest.Item.Builder encoded =
           LeaderWriteRequest.Item.newBuilder()
               .setTarget(item.getTarget())
               .setIndexUuid(item.getIndexUuid())
+              .setIsAliasMember(item.isAliasMember())
+              .setRequiresAlias(item.hasRequirement(TargetRequirement.ALIAS))
+              .setRequiresDataStream(item.hasRequirement(TargetRequirement.DATA_STREAM))
               .setAllowsIncomplete(write.allowsIncomplete())
               .setType(write.type().name())
               .putAllDynamicTemplates(write.dynamicTemplates())
@@ -63,26 +62,6 @@ public final class LeaderWriteCodec {
         encoded.setExternalVersion(version.value()).setAllowsEqualVersion(version.allowsEqual());
       }
       request.addItems(write.id() == null ? encoded : encoded.setId(write.id()));
-      if (targets.add(item.getTarget())) {
-        IndexInfo index = state.indicesByName().get(item.getTarget());
-        String accessName = index == null ? item.getTarget() : ClusterState.getAccessName(index);
-        if (options.permitsWrite(accessName, write.onlyAdds())) {
-          request.addPermittedNames(accessName);
-          if (index == null && !state.streams().containsKey(accessName)) {
-            // The leader resolves an alias, possibly to a member that this cluster has yet to see.
-            String member = Aliases.findWriteTarget(state, accessName);
-            if (options.permitsWrite(ANY_NAME, false)) {
-              request.addPermittedNames(ANY_NAME);
-            } else if (member != null && options.permitsWrite(member, write.onlyAdds())) {
-              request.addPermittedNames(member);
-            }
-          }
-          if (!accessName.equals(item.getTarget())) {
-            // A leader that has deleted the backing index checks that index's own name.
-            request.addPermittedNames(item.getTarget());
-          }
-        }
-      }
     }
     return request.build().toByteArray();
   }
@@ -108,24 +87,32 @@ public final class LeaderWriteCodec {
                   item.hasExternalVersion()
                       ? new ExternalVersion(item.getExternalVersion(), item.getAllowsEqualVersion())
                       : null);
-      items.add(
+      var decoded =
           new BulkItem(
               item.getTarget(),
               item.getIndexUuid(),
-              item.getAllowsIncomplete() ? write.allowIncomplete() : write));
+              item.getAllowsIncomplete() ? write.allowIncomplete() : write);
+      if (item.getIsAliasMember()) {
+        decoded.resolveAlias(item.getTarget());
+      } else if (item.getRequiresAlias() || item.getRequiresDataStream()) {
+        decoded.setRequirements(
+            Map.of(
+                TargetRequirement.ALIAS, item.getRequiresAlias(),
+                TargetRequirement.DATA_STREAM, item.getRequiresDataStream()));
+      }
+      items.add(decoded);
     }
     return new ForwardedWrite.Request(request.getLeaderUuid(), request.getEpoch(), items);
   }
 
   public static WriteOptions decodeOptions(LeaderWriteRequest request) {
-    Set<String> names = Set.copyOf(request.getPermittedNamesList());
     return new WriteOptions(
         Duration.ofMillis(request.getTimeoutMillis()),
         request.getRefresh(),
-        names.contains(ANY_NAME) ? _ -> true : names::contains,
+        ForwardedGrants.decode(request),
         () -> {},
         null,
-        true);
+        !request.hasPatterns());
   }
 
   public static byte[] encodeResponse(List<BulkItem> items, CheckpointToken token) {
@@ -133,6 +120,9 @@ public final class LeaderWriteCodec {
         LeaderWriteResponse.newBuilder().setCheckpoint(token.toString());
     for (BulkItem item : items) {
       LeaderWriteResponse.Result.Builder result = LeaderWriteResponse.Result.newBuilder();
+      if (item.isAliasMember()) {
+        result.setAliasMember(item.getTarget());
+      }
       BulkItem.Destination destination = item.getDestination();
       if (destination != null) {
         result
@@ -165,6 +155,9 @@ public final class LeaderWriteCodec {
     LeaderWriteResponse response = parseMessage(LeaderWriteResponse.parser(), payload);
     for (int i = 0; i < items.size(); i++) {
       LeaderWriteResponse.Result result = response.getResults(i);
+      if (!result.getAliasMember().isEmpty()) {
+        items.get(i).resolveAlias(result.getAliasMember());
+      }
       items
           .get(i)
           .complete(

@@ -1,5 +1,7 @@
 package dev.convoy.server.write;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.index.document.EventTimestamps;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
@@ -18,6 +20,8 @@ import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.CoordinatorState;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
+import dev.convoy.protocol.write.TargetResolution;
+import dev.convoy.protocol.write.TargetResolution.Preparation;
 import dev.convoy.protocol.write.WriteHost;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.client.CatalogBarrier;
@@ -70,7 +74,8 @@ public final class WriteCoordinator implements Closeable {
   private final ScheduledExecutorService timer;
   private final OnDemandTimer progressChecks;
   private final Set<RunningWrite> runningWrites = ConcurrentHashMap.newKeySet();
-  private final Map<String, CompletableFuture<CommandResult>> creations = new ConcurrentHashMap<>();
+  private final Map<Command, CompletableFuture<CommandResult>> creations =
+      new ConcurrentHashMap<>();
 
   private final LongAdder requestCount = new LongAdder();
   private final LongAdder primaryRequestCount = new LongAdder();
@@ -123,10 +128,9 @@ public final class WriteCoordinator implements Closeable {
    */
   public CompletableFuture<CheckpointToken> write(
       List<BulkItem> items, WriteOptions options, Executor executor, boolean wasLeader) {
-    Map<String, Boolean> missingTargets =
-        BulkWrite.findMissingTargets(metadata.getState(), items, options);
-    var write =
-        new RunningWrite(items, options, executor, wasLeader, createTargets(missingTargets));
+    Map<String, Preparation> preparations =
+        new TargetResolution(metadata.getState(), options).listPreparations(items);
+    var write = new RunningWrite(items, options, executor, wasLeader, prepareTargets(preparations));
     requestCount.increment();
     runningWrites.add(write);
     progressChecks.start();
@@ -145,26 +149,29 @@ public final class WriteCoordinator implements Closeable {
   }
 
   /** Returns, by name, what a target must wait for. Concurrent requests share a command. */
-  private Map<String, CompletableFuture<?>> createTargets(Map<String, Boolean> missingTargets) {
-    if (missingTargets.isEmpty()) {
+  private Map<String, CompletableFuture<?>> prepareTargets(Map<String, Preparation> preparations) {
+    if (preparations.isEmpty()) {
       return Map.of();
     }
-    List<String> names = missingTargets.keySet().stream().filter(missingTargets::get).toList();
+    List<String> names =
+        preparations.keySet().stream()
+            .filter(name -> preparations.get(name) != Preparation.CONFIRM_CATALOG)
+            .toList();
     if (names.size() > MAX_CREATED_TARGETS) {
       throw ConvoyException.illegalArgument(
           "one request may create at most %d indices and streams but this one names %d"
               .formatted(MAX_CREATED_TARGETS, names.size()));
     }
     Map<String, CompletableFuture<?>> results = new HashMap<>();
-    if (names.size() < missingTargets.size()) {
+    if (names.size() < preparations.size()) {
       CompletableFuture<?> barrier = CatalogBarrier.waitUntilCurrent(metadata, timer);
-      missingTargets.keySet().forEach(name -> results.put(name, barrier));
+      preparations.keySet().forEach(name -> results.put(name, barrier));
     }
     for (String name : names) {
+      Command command = requireNonNull(preparations.get(name)).createCommand(name);
       CompletableFuture<CommandResult> creation =
-          creations.computeIfAbsent(
-              name, _ -> metadata.submit(Command.newBuilder().setAutoCreate(name).build()));
-      results.put(name, creation.whenComplete((_, _) -> creations.remove(name, creation)));
+          creations.computeIfAbsent(command, metadata::submit);
+      results.put(name, creation.whenComplete((_, _) -> creations.remove(command, creation)));
     }
     return results;
   }
@@ -320,7 +327,7 @@ public final class WriteCoordinator implements Closeable {
         return false;
       }
       if (!precondition.isCompletedExceptionally()) {
-        return BulkWrite.isMissingTarget(state, target);
+        return TargetResolution.isMissingTarget(state, target);
       }
       ConvoyException error = RestErrors.translate(precondition.exceptionNow());
       return error.isIndexNotFound() || error.hasCode(ErrorCode.INVALID_INDEX_NAME);

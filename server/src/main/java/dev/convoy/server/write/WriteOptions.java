@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param permittedNames the indices and streams that the caller may write to
  * @param credentialCheck throws if the caller's credential is no longer valid
  * @param forwardedCredential the key that the leader must still have if the write is forwarded
- * @param isForwarded whether a follower has forwarded the write
+ * @param isForwarded see {@link WriteAccess#isForwarded}
  */
 public record WriteOptions(
     Duration timeout,

@@ -1,5 +1,7 @@
 package dev.convoy.protocol.controller.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -65,23 +68,56 @@ public final class Aliases {
    */
   public static @Nullable String findWriteTarget(ClusterState state, String name) {
     Resource alias = state.findResource(Resource.Kind.ALIAS, name);
-    if (alias == null || Names.isUsed(state, name)) {
-      return null;
-    }
-    String flagged =
-        listFlaggedTargets(alias).stream()
-            .max(
-                Comparator.comparing(
-                    target -> CatalogChanges.getOrigin(state, ChangeKeys.forAlias(name, target)),
-                    CatalogMarks.ORIGIN_ORDER))
-            .orElse(null);
-    if (flagged != null) {
-      return flagged;
+    return alias == null || Names.isUsed(state, name) ? null : findWriteMember(state, alias);
+  }
+
+  /** As {@link #findWriteTarget}, also if a stream or an index hides {@code alias}. */
+  public static @Nullable String findWriteMember(ClusterState state, Resource alias) {
+    Optional<String> flagged = findLatestMember(state, alias.getName(), listFlaggedTargets(alias));
+    if (flagged.isPresent()) {
+      return flagged.get();
     }
     SortedMap<String, @Nullable Boolean> members = readMembers(alias);
     return members.size() == 1 && members.get(members.firstKey()) == null
         ? members.firstKey()
         : null;
+  }
+
+  /** Returns the one of {@code members} with the latest change in alias {@code name}. */
+  public static Optional<String> findLatestMember(
+      ClusterState state, String name, List<String> members) {
+    return members.stream()
+        .max(
+            Comparator.comparing(
+                target -> CatalogChanges.getOrigin(state, ChangeKeys.forAlias(name, target)),
+                CatalogMarks.ORIGIN_ORDER));
+  }
+
+  /** Makes the member {@code target} the write index for a merge, unless it is that already. */
+  public static void setWriteTarget(Transaction transaction, String name, String target) {
+    Resource alias = requireNonNull(transaction.getState().findResource(Resource.Kind.ALIAS, name));
+    if (!target.equals(findWriteMember(transaction.getState(), alias))) {
+      setWriteFlag(transaction.getState(), name, target, true, transaction::putResource);
+      clearOtherFlags(transaction, name, target);
+    }
+  }
+
+  /** Returns the members other than {@code target} whose {@code true} it has unset. */
+  private static List<String> clearOtherFlags(Transaction transaction, String name, String target) {
+    Resource alias = requireNonNull(transaction.getState().findResource(Resource.Kind.ALIAS, name));
+    List<String> others = Lists.copyWithout(listFlaggedTargets(alias), target);
+    others.forEach(
+        other -> setWriteFlag(transaction.getState(), name, other, null, transaction::putResource));
+    return others;
+  }
+
+  /** A flag that lost in a merge would refuse the next move of the writes, or take them back. */
+  private static void clearSupersededFlags(Transaction transaction, String name) {
+    String target = findWriteTarget(transaction.getState(), name);
+    if (target != null) {
+      clearOtherFlags(transaction, name, target)
+          .forEach(other -> transaction.recordChange(ChangeKeys.forAlias(name, other)));
+    }
   }
 
   private static List<String> listFlaggedTargets(Resource alias) {
@@ -151,6 +187,10 @@ public final class Aliases {
   }
 
   public static void update(Transaction transaction, UpdateAliases request) {
+    request.getChangesList().stream()
+        .map(UpdateAliases.Change::getAlias)
+        .distinct()
+        .forEach(alias -> clearSupersededFlags(transaction, alias));
     for (UpdateAliases.Change change : request.getChangesList()) {
       // A change without effect here still overrides an earlier one in another cluster.
       transaction.recordChange(ChangeKeys.forAlias(change.getAlias(), change.getTarget()));

@@ -89,9 +89,9 @@ public final class Indices {
     Following.checkNameIsLocal(transaction.getState(), name);
     Leadership.checkCatalogWritable(transaction);
     if (transaction.getState().findResource(Resource.Kind.ALIAS, name) != null) {
-      throw ConvoyException.illegalArgument(
-          "[%s] is an alias, which is only for reads; write to a stream or an index"
-              .formatted(name));
+      throw new ConvoyException(
+          ErrorCode.INVALID_INDEX_NAME,
+          "Invalid index name [%s], already exists as alias".formatted(name));
     }
     if (Names.isUsed(transaction.getState(), name)) {
       String kind = transaction.getState().streams().containsKey(name) ? "data_stream" : "index";

@@ -3,12 +3,18 @@ package dev.convoy.protocol.controller.catalog;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RetryWindow;
+import dev.convoy.model.WriteErrors;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.leadership.EpochProofs;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.lifecycle.IndexAges;
+import dev.convoy.protocol.controller.merge.PendingAliases;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.merge.UnfollowedCopies;
@@ -25,16 +31,28 @@ public final class Streams {
 
   private Streams() {}
 
-  public static void autoCreate(Transaction transaction, String name) {
-    if (Names.isUsed(transaction.getState(), name)) {
+  /**
+   * Creates {@code name} for a write, which reports the outcome if this has no effect.
+   *
+   * @param requiresStream whether the write forbids a plain index
+   */
+  public static void autoCreate(Transaction transaction, String name, boolean requiresStream) {
+    ClusterState state = transaction.getState();
+    if (Names.isUsed(state, name)
+        || state.findResource(Resource.Kind.ALIAS, name) != null
+        || PendingAliases.isPending(state.cluster(), name)) {
       return;
     }
-    if (hasTemplate(transaction.getState(), name)) {
+    Following.checkNameIsLocal(state, name);
+    if (hasTemplate(state, name)) {
       create(transaction, name);
-    } else if (ClusterSettings.isAutoCreateEnabled(transaction.getCluster())) {
+    } else if (!ClusterSettings.isAutoCreateEnabled(state.cluster())) {
+      throw Leadership.isLeader(state.cluster())
+              && !EpochProofs.listUnproven(state.cluster()).isEmpty()
+          ? WriteErrors.createOutstandingTailError(name)
+          : ConvoyException.indexNotFound(name);
+    } else if (!requiresStream) {
       Indices.create(transaction, CreateIndex.newBuilder().setName(name).build());
-    } else {
-      throw ConvoyException.indexNotFound(name);
     }
   }
 

@@ -55,12 +55,16 @@ public final class Following {
             .formatted(name, cluster.getName(), cluster.getLeader()));
   }
 
-  /** Fails if {@code name} belongs to the leader. In a failover group every name does. */
-  public static void checkNameIsLocal(ClusterState state, String name) {
+  /** Returns false if {@code name} belongs to the leader. In a failover group every name does. */
+  public static boolean isLocalName(ClusterState state, String name) {
     ClusterInfo cluster = state.cluster();
-    if (!Leadership.isLeader(cluster)
-        && (Leadership.hasGroup(cluster) || AutoFollowPattern.createMatcher(state).test(name))) {
-      throw createWriteError(cluster, name);
+    return Leadership.isLeader(cluster)
+        || !(Leadership.hasGroup(cluster) || AutoFollowPattern.createMatcher(state).test(name));
+  }
+
+  public static void checkNameIsLocal(ClusterState state, String name) {
+    if (!isLocalName(state, name)) {
+      throw createWriteError(state.cluster(), name);
     }
   }
 

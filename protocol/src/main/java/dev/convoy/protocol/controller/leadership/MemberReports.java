@@ -6,6 +6,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Member;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.Revocations;
+import dev.convoy.protocol.controller.merge.PendingAliases;
 import dev.convoy.protocol.controller.merge.TailSources;
 import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -224,6 +225,7 @@ public final class MemberReports {
       }
     }
     setExcluded(transaction, Members.listAll(transaction.getCluster()));
+    PendingAliases.acceptLoss(transaction);
   }
 
   static void cancelRequest(Transaction transaction, String member) {

@@ -87,6 +87,7 @@ public final class CatalogAdoption {
       ClusterState reported,
       List<Long> listedUuids,
       OmittedIndices omitted) {
+    ClusterState initial = transaction.getState();
     // Earlier releases promoted a follower without this step.
     IndexMerges.releaseOrphans(transaction);
     UnfollowedCopies.releaseHiddenIndices(transaction, source);
@@ -112,7 +113,9 @@ public final class CatalogAdoption {
     transaction.runMerge(adoption::adoptIndices);
     mergeRevivedEntries(transaction, withRetained);
     // The settings and aliases of the adopted indices were skipped the first time.
-    mergeChanges(transaction, source);
+    transaction.runMerge(() -> new ChangeMerger(transaction, source).mergeChanges(true));
+    MergedWriteTargets.mergeChoices(transaction, initial, source);
+    transaction.runMerge(() -> AliasCollisions.resolveCollisions(transaction, before, source));
     IndexCopies.removeRepeatedMembers(
         transaction,
         source.indices().keySet().stream()
@@ -172,7 +175,9 @@ public final class CatalogAdoption {
   private static void mergeChanges(Transaction transaction, ClusterState source) {
     // This cluster's next change must order after every change that it merges.
     Incarnations.observeIncarnation(transaction, source.cluster().getIncarnation());
-    transaction.runMerge(new ChangeMerger(transaction, source)::mergeChanges);
+    ClusterState before = transaction.getState();
+    transaction.runMerge(() -> new ChangeMerger(transaction, source).mergeChanges(false));
+    MergedWriteTargets.mergeChoices(transaction, before, source);
   }
 
   private static void mergeMarks(Transaction transaction, ClusterInfo source) {

@@ -78,8 +78,7 @@ public final class CatalogChanges {
             createChange(before, transaction.getState(), key, origin).toBuilder()
                 .setMinEpoch(minEpochsByKey.getOrDefault(key, 0L))
                 .build());
-        // A new stream or index joins its aliases as a part of its creation.
-        needsMajority |= !isAliasOfAbsentTarget(before, key);
+        needsMajority |= !isPartOfCreation(before, transaction.getState(), key);
       }
     }
     keys.stream()
@@ -364,6 +363,17 @@ public final class CatalogChanges {
             index ->
                 before.indices().getOrDefault(index.getUuid(), index).getMappingVersion()
                     != index.getMappingVersion());
+  }
+
+  /**
+   * A new stream or index joins an alias as a part of its creation, unless that creates the alias
+   * or moves its writes. A successor that lacked such a change would store the writes elsewhere.
+   */
+  private static boolean isPartOfCreation(ClusterState before, ClusterState after, String key) {
+    ChangeKeys.Parts parts = ChangeKeys.parse(key);
+    return isAliasOfAbsentTarget(before, key)
+        && before.findResource(Resource.Kind.ALIAS, parts.item()) != null
+        && !parts.owner().equals(Aliases.findWriteTarget(after, parts.item()));
   }
 
   private static boolean isAliasOfAbsentTarget(ClusterState state, String key) {

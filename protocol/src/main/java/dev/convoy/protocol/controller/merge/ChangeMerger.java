@@ -18,6 +18,8 @@ import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +39,20 @@ final class ChangeMerger {
     sourceMarks = source.cluster().getCatalog().getSeenVersionsMap();
   }
 
-  /** Skips the changes of streams and indices that the leader has yet to adopt. Idempotent. */
-  void mergeChanges() {
+  /**
+   * Skips the changes of streams and indices that the leader has yet to adopt. Idempotent.
+   *
+   * @param isAdopted whether the source's indices are adopted. Until then, an alias that has such a
+   *     change gets none, and is one of the {@link PendingAliases}.
+   */
+  void mergeChanges(boolean isAdopted) {
     ClusterState before = transaction.getState();
+    Set<String> pendingAliases = isAdopted ? Set.of() : listPendingAliases();
+    PendingAliases.setAliases(transaction, source.cluster().getName(), pendingAliases);
     // Keys are sorted, so the policies are merged before the settings that name them.
     for (CatalogChange original : source.changes().values()) {
-      CatalogChange change = resolveAliasTarget(original);
+      CatalogChange change =
+          changesAnyAlias(original, pendingAliases) ? null : resolveAliasTarget(original);
       if (change == null || keepChangeOfCurrentBoot(change) || mergeAsExtension(change)) {
         continue;
       }
@@ -60,6 +70,46 @@ final class ChangeMerger {
       MergedRetention.protectOwnTemplates(transaction, before, source);
       Streams.applyMergedTemplates(transaction, before);
     }
+  }
+
+  private Set<String> listPendingAliases() {
+    ClusterState state = transaction.getState();
+    Map<String, Long> marks = state.cluster().getCatalog().getSeenVersionsMap();
+    List<CatalogChange> unknownChanges =
+        source.changes().values().stream()
+            .filter(change -> ChangeKeys.parse(change.getKey()).type() == ChangeKeys.Type.ALIAS)
+            .filter(change -> !CatalogMarks.covers(marks, change.getOrigin()))
+            .filter(
+                change ->
+                    !change.getOrigin().equals(CatalogChanges.getOrigin(state, change.getKey())))
+            .toList();
+    return PendingAliases.addLinkedAliases(
+        unknownChanges.stream()
+            .filter(this::awaitsAdoption)
+            .map(change -> ChangeKeys.parse(change.getKey()).item())
+            .collect(Collectors.toSet()),
+        unknownChanges);
+  }
+
+  /** Only the source's whole catalog shows what the target, or an alias's used name, means. */
+  private boolean awaitsAdoption(CatalogChange original) {
+    CatalogChange change = resolveAliasTarget(original);
+    if (change == null) {
+      return true;
+    }
+    ClusterState state = transaction.getState();
+    ChangeKeys.Parts key = ChangeKeys.parse(change.getKey());
+    boolean needsName =
+        Names.isUsed(state, key.item())
+            && state.findResource(Resource.Kind.ALIAS, key.item()) == null;
+    return (needsName || !mayTargetExist(key.owner(), change))
+        && isLaterThan(change, ChangeKeys.forDeletion(key.owner()))
+        && isLaterThan(change, change.getKey());
+  }
+
+  private static boolean changesAnyAlias(CatalogChange change, Set<String> aliases) {
+    ChangeKeys.Parts key = ChangeKeys.parse(change.getKey());
+    return key.type() == ChangeKeys.Type.ALIAS && aliases.contains(key.item());
   }
 
   /**

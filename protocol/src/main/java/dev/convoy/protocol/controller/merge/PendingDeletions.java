@@ -221,6 +221,7 @@ public final class PendingDeletions {
           }
           state.streams().values().forEach(stream -> deleteGenerations(transaction, stream));
         });
+    MergedWriteTargets.replaceDeletedTargets(transaction, state);
   }
 
   /** A {@link DeferredJoins#isSuccessor successor} takes the name, and the longer policy. */

@@ -4,15 +4,15 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.MemoryBudget;
-import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.protocol.controller.catalog.Revocations;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.write.BulkItem;
-import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.ForwardedWrite;
 import dev.convoy.protocol.write.ForwardedWrite.Response;
+import dev.convoy.protocol.write.TargetResolution;
+import dev.convoy.protocol.write.WriteAccess;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.client.CatalogBarrier;
 import dev.convoy.server.metadata.client.MetadataService;
@@ -86,7 +86,7 @@ public final class LeaderForwarder {
       List<BulkItem> items, WriteOptions options, Executor executor) {
     ClusterState state = metadata.getState();
     boolean wasLeader = Leadership.isLeader(state.cluster());
-    return waitForUnknownTargets(state, items)
+    return waitForLeaderCatalog(state, items, options)
         .thenCompose(_ -> writeIfAuthorized(items, options, executor, wasLeader))
         .thenCompose(token -> forwardItems(items, options, token))
         .thenCompose(token -> refreshIfRequested(items, token, options, executor));
@@ -164,35 +164,28 @@ public final class LeaderForwarder {
         : CompletableFuture.completedFuture(token);
   }
 
-  /**
-   * A follower may not have heard of an index that the leader has already acknowledged writes to.
-   * Other writes to an unknown name are forwarded anyway, because they would create it.
-   */
-  private CompletableFuture<?> waitForUnknownTargets(ClusterState state, List<BulkItem> items) {
-    if (Leadership.isLeader(state.cluster()) || !ForwardedWrite.isEnabled(state.cluster())) {
+  /** A follower may not have heard of a name that the leader has already acknowledged. */
+  private CompletableFuture<?> waitForLeaderCatalog(
+      ClusterState state, List<BulkItem> items, WriteAccess access) {
+    List<BulkItem> waiting =
+        Leadership.isLeader(state.cluster())
+            ? List.of()
+            : new TargetResolution(state, access).listItemsNeedingLeader(items);
+    if (waiting.isEmpty()) {
       return CompletableFuture.completedFuture(state);
     }
-    List<BulkItem> waiting = items.stream().filter(item -> needsUnknownIndex(state, item)).toList();
     long startNanos = System.nanoTime();
-    Predicate<ClusterState> isCurrent =
+    Function<ClusterState, List<BulkItem>> listUnconfirmed =
         newState ->
             metadata.getCatalogFreshAtNanos() >= startNanos
-                || waiting.stream().noneMatch(item -> needsUnknownIndex(newState, item));
-    return waitForState(isCurrent, startNanos)
+                ? List.of()
+                : new TargetResolution(newState, access).listItemsNeedingLeader(waiting);
+    return waitForState(newState -> listUnconfirmed.apply(newState).isEmpty(), startNanos)
         .thenAccept(
             lastState -> {
-              if (!isCurrent.test(lastState)) {
-                ConvoyException error =
-                    ForwardedWrite.createLeaderError("the index is unknown here");
-                waiting.forEach(item -> item.fail(error));
-              }
+              ConvoyException error = ForwardedWrite.createLeaderError("the name is unknown here");
+              listUnconfirmed.apply(lastState).forEach(item -> item.fail(error));
             });
-  }
-
-  private static boolean needsUnknownIndex(ClusterState state, BulkItem item) {
-    return item.getResult() == null
-        && (item.getWrite().type() == WriteItem.Type.DELETE || item.getTarget().startsWith(".ds-"))
-        && BulkWrite.isMissingTarget(state, item.getTarget());
   }
 
   private CompletableFuture<CheckpointToken> forwardItems(

@@ -3,7 +3,6 @@ package dev.convoy.server.api.write;
 import dev.convoy.index.write.UpdateBody;
 import dev.convoy.model.ByteOrderMark;
 import dev.convoy.model.CheckpointToken;
-import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryBudget;
@@ -26,7 +25,7 @@ import dev.convoy.server.monitor.WriteStageTimers;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.server.write.WriteOptions;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -199,7 +198,7 @@ final class WriteEndpoints {
     WriteOptions options = WriteOptions.fromRequest(request);
     items.forEach(this::failIfOversized);
     items.forEach(this::failIfUnavailable);
-    failUnmetRequirements(request, items);
+    applyRequirements(request, items);
     long reservedBytes = (long) items.size() * ITEM_OVERHEAD_BYTES;
     itemBudget.reserve(reservedBytes);
     Executor executor = coordinator.selectExecutor(items.size(), request.executor());
@@ -213,21 +212,15 @@ final class WriteEndpoints {
         .whenComplete((_, _) -> itemBudget.release(reservedBytes));
   }
 
-  /** An item's own requirement replaces that of the request. */
-  private void failUnmetRequirements(RestRequest request, List<BulkItem> items) {
-    ClusterState state = coordinator.getState();
+  private static void applyRequirements(RestRequest request, List<BulkItem> items) {
+    Map<TargetRequirement, Boolean> defaults = new EnumMap<>(TargetRequirement.class);
     for (TargetRequirement requirement : TargetRequirement.values()) {
-      boolean isDefault = request.getBoolean(requirement.getParameterName(), false);
-      Map<String, Boolean> isMetByTarget = new HashMap<>();
-      for (BulkItem item : items) {
-        if (item.getResult() == null
-            && item.getRequirements().getOrDefault(requirement, isDefault)
-            && item.getWrite().type() != WriteItem.Type.DELETE
-            && !isMetByTarget.computeIfAbsent(
-                item.getTarget(), name -> requirement.isMet(state, name))) {
-          item.fail(requirement.createError(state, item.getTarget()));
-        }
+      if (request.getBoolean(requirement.getParameterName(), false)) {
+        defaults.put(requirement, true);
       }
+    }
+    if (!defaults.isEmpty()) {
+      items.forEach(item -> item.inheritRequirements(defaults));
     }
   }
 
