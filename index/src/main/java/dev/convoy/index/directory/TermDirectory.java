@@ -146,7 +146,9 @@ public final class TermDirectory implements Closeable {
    */
   public @Nullable TermMatches findMatches(
       String field, Set<String> values, Runnable deadlineCheck, Runnable beforeDiskRead) {
-    List<TermKey> keys = values.stream().map(value -> ShardTerms.computeKey(field, value)).toList();
+    // Strings that differ only in unpaired surrogates have one term.
+    List<TermKey> keys =
+        values.stream().map(value -> ShardTerms.computeKey(field, value)).distinct().toList();
     Set<ShardId> namedShards =
         field.equals(ColumnSet.ID_FIELD)
             ? values.stream()

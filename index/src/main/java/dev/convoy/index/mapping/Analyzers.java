@@ -2,8 +2,11 @@ package dev.convoy.index.mapping;
 
 import dev.convoy.model.ConvoyException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
 import org.apache.lucene.analysis.core.SimpleAnalyzer;
 import org.apache.lucene.analysis.core.StopAnalyzer;
@@ -28,7 +31,16 @@ public final class Analyzers {
           Map.entry("stop", new StopAnalyzer(EnglishAnalyzer.ENGLISH_STOP_WORDS_SET)),
           Map.entry("english", new EnglishAnalyzer()));
 
+  private static final Map<String, Analyzer> WITH_GAP_BY_NAME =
+      BY_NAME.entrySet().stream()
+          .collect(Collectors.toMap(Map.Entry::getKey, entry -> new GapAnalyzer(entry.getValue())));
+
   private Analyzers() {}
+
+  /** Like {@link #getByName} for a valid name, for Lucene code that analyzes several values. */
+  public static Analyzer getWithValueGap(String name) {
+    return Objects.requireNonNull(WITH_GAP_BY_NAME.get(name));
+  }
 
   /** Returns the analyzer, or throws a 400 that lists the supported names. */
   public static Analyzer getByName(String name) {
@@ -38,5 +50,24 @@ public final class Analyzers {
           "analyzer [" + name + "] is not one of " + new TreeSet<>(BY_NAME.keySet()));
     }
     return analyzer;
+  }
+
+  private static final class GapAnalyzer extends DelegatingAnalyzerWrapper {
+    private final Analyzer analyzer;
+
+    GapAnalyzer(Analyzer analyzer) {
+      super(analyzer.getReuseStrategy());
+      this.analyzer = analyzer;
+    }
+
+    @Override
+    protected Analyzer getWrappedAnalyzer(String fieldName) {
+      return analyzer;
+    }
+
+    @Override
+    public int getPositionIncrementGap(String fieldName) {
+      return POSITION_INCREMENT_GAP;
+    }
   }
 }

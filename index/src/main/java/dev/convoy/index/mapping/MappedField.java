@@ -39,6 +39,11 @@ public record MappedField(
     return conversion instanceof Conversion.Verbatim;
   }
 
+  /** Returns whether no value reaches a column, as for the type {@code binary}. */
+  public boolean isBinary() {
+    return ignoreAbove == 0 && !indexed && !hasDocValues;
+  }
+
   /** Returns whether only the mapping itself uses this field. */
   public boolean isHidden() {
     return conversion instanceof Conversion.NanosDate(boolean isHidden) && isHidden;

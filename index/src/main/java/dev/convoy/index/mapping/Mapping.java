@@ -368,12 +368,10 @@ public final class Mapping {
       String path, JsonNode definition, Dynamic inherited, Map<String, Integer> ordinals) {
     String dynamicName = definition.path("dynamic").asString(inherited.name());
     var dynamic = Dynamic.valueOf(dynamicName.toUpperCase(Locale.ROOT));
+    boolean isNested = !MappingNormalizer.getTypeName(definition).equals("object");
     var object =
         new ObjectField(
-            path,
-            dynamic,
-            definition.path("enabled").asBoolean(true)
-                && MappingNormalizer.getTypeName(definition).equals("object"));
+            path, dynamic, definition.path("enabled").asBoolean(true) && !isNested, isNested);
     objectsByName.put(path, object);
     for (var entry : definition.path("properties").properties()) {
       String childPath = object.resolvePath(entry.getKey());

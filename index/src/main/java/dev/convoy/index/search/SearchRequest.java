@@ -1,11 +1,15 @@
 package dev.convoy.index.search;
 
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.aggregation.Aggregations;
 import dev.convoy.index.search.common.FieldDefinitions;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitRequest;
+import dev.convoy.index.search.query.QueryCompiler;
+import dev.convoy.index.search.query.QuerySize;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
@@ -108,6 +112,18 @@ public record SearchRequest(
         IndexAliases.NONE,
         true,
         new TrialPlan());
+  }
+
+  /** Returns whether any clause has a {@code _name}, as opposed to a field of that name. */
+  public boolean hasNamedQuery() {
+    var lookup = new FieldLookup(Mapping.EMPTY, _ -> List.of());
+    for (JsonNode clause : List.of(query, body.path("post_filter"))) {
+      // A wrapper's text can hold a name too.
+      if (clause.findValue("_name") != null || clause.findValue("wrapper") != null) {
+        var _ = QueryCompiler.compileWithNames(clause, lookup, nowMillis, new QuerySize());
+      }
+    }
+    return !lookup.getNamedQueries().isEmpty();
   }
 
   public static SearchRequest readFrom(ByteReader input) {

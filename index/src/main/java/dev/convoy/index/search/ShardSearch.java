@@ -408,8 +408,10 @@ final class ShardSearch {
             part -> searchRange(part, timestamps, Goal.HITS));
     ScoreBounds bounds = findScoreBounds();
     if (bounds == null) {
+      // The maximum score also covers the matches of earlier pages, which that search skips.
       return search.tryCollectBySortKey(
-          checksTime(timestamps), aggregates ? Long.MAX_VALUE : countLimit - matchCount);
+              checksTime(timestamps), aggregates ? Long.MAX_VALUE : countLimit - matchCount)
+          && (queue.hasScore() || !request.hits().needsScores() || !plan.hits().hasPreviousPage());
     }
     matchPlan = plan.matches().withoutScores();
     ranking = new SegmentRanking(bounds, range.leaf().reader());

@@ -21,7 +21,7 @@ final class RandomSearches {
       {'properties':{'@timestamp':{'type':'date'},'kind':{'type':'keyword'},'user':{'type':'keyword'},
       'tags':{'type':'keyword'},'rare':{'type':'keyword'},'address':{'type':'ip'},'note':{'type':'text'},
       'status':{'type':'integer'},'wide':{'type':'long'},'sizes':{'type':'long'},'price':{'type':'double'},
-      'noise':{'type':'double'},'ratio':{'type':'float'},'flag':{'type':'boolean'},'due':{'type':'date'},
+      'level':{'type':'double'},'noise':{'type':'double'},'ratio':{'type':'float'},'flag':{'type':'boolean'},'due':{'type':'date'},
       'location':{'type':'geo_point'},'loads':{'type':'float'},'story':{'type':'text'}}}
       """;
 
@@ -61,6 +61,9 @@ final class RandomSearches {
     document.put(
         "location",
         "%.3f,%.3f".formatted(random.nextDouble(-60, 90), random.nextDouble(-180, 180)));
+    // Both zeros are among the smallest values, so a sort's first page has to order them.
+    document.put(
+        "level", number % 97 > 1 ? number % 997 / 10.0 + 1 : number % 97 == 0 ? -0.0 : 0.0);
     if (random.nextInt(4) > 0) {
       document.put("wide", random.nextLong() >> (8 * drawSkewed(8)));
       document.put("address", "10.%d.%d.1".formatted(random.nextInt(4), drawSkewed(200)));
@@ -244,6 +247,7 @@ final class RandomSearches {
             "sizes",
             "loads",
             "price",
+            "level",
             "ratio");
     return "'sort':[{'%s':{'order':'%s'%s}}%s],"
         .formatted(

@@ -26,6 +26,9 @@ public enum Capability {
   /** The impairments THROTTLED, CPU_STEAL and SLOW_COMMITS. */
   SLOW_NODES(FeatureLevel.CAPABILITIES),
 
+  /** A node's hits have the names of their matching queries. */
+  NAMED_QUERIES(FeatureLevel.CAPABILITIES),
+
   /** A search names the shards of a set by their positions, and a set can fail as a whole. */
   SHARD_POSITIONS(FeatureLevel.CAPABILITIES),
 

@@ -57,6 +57,11 @@ abstract class BucketAggregation implements Aggregation {
     return Values.compare(left, right);
   }
 
+  /** Returns the ascending order of the keys as a response shows them. */
+  Comparator<Object> getShownKeyOrder(RenderContext context) {
+    return this::compareKeys;
+  }
+
   /** Returns the first value of each key's interval, or null unless this is a histogram. */
   @Nullable LongFunction<Number> findKeyScale() {
     return null;

@@ -11,6 +11,7 @@ import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.match.DocumentSet;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
@@ -18,6 +19,7 @@ import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -147,6 +149,15 @@ final class CompositeAggregation extends BucketAggregation {
   @Override
   Object readKey(ByteReader input, RenderContext context) {
     return readTuple(input);
+  }
+
+  @Override
+  Comparator<Object> getShownKeyOrder(RenderContext context) {
+    return (left, right) ->
+        Arrays.compare(
+            ((List<?>) left).toArray(),
+            ((List<?>) right).toArray(),
+            Comparator.nullsFirst(Values::compare));
   }
 
   @Override

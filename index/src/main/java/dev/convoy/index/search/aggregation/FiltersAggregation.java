@@ -12,6 +12,7 @@ import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.QuerySize;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -76,6 +77,11 @@ final class FiltersAggregation extends BucketAggregation {
   @Override
   List<Map.Entry<Object, Bucket>> selectBuckets(Buckets buckets, RenderContext context) {
     return buckets.listEntries(LongStream.range(0, queries.size()), context);
+  }
+
+  @Override
+  Comparator<Object> getShownKeyOrder(RenderContext context) {
+    return Comparator.comparing(key -> formatKey(key, context));
   }
 
   @Override

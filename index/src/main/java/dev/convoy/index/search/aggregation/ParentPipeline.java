@@ -212,18 +212,33 @@ final class ParentPipeline {
     SearchLimits.checkLimit("[sort] length", criteria.size(), SearchLimits.MAX_SORT_KEY_COUNT);
     return (buckets, context) -> {
       List<Map.Entry<Object, Bucket>> sorted = new ArrayList<>(buckets);
-      // The sort is stable, so the last one decides first.
-      for (SortCriterion criterion : criteria.reversed()) {
-        BucketPath path = criterion.path;
-        Comparator<Map.Entry<Object, Bucket>> order = Map.Entry.comparingByKey(parent::compareKeys);
-        if (path != null) {
-          sorted.removeIf(entry -> Double.isNaN(path.getValue(entry, policy, context)));
-          order = Comparator.comparingDouble(entry -> path.getValue(entry, policy, context));
-        }
-        sorted.sort(criterion.isDescending ? order.reversed() : order);
+      if (!criteria.isEmpty() && policy != BucketPath.GapPolicy.INSERT_ZEROS) {
+        sorted.removeIf(
+            entry ->
+                criteria.stream()
+                    .allMatch(
+                        criterion ->
+                            criterion.path != null
+                                && Double.isNaN(criterion.path.getValue(entry, policy, context))));
       }
+      // The sort is stable, so the last one decides first.
+      criteria.reversed().forEach(criterion -> sorted.sort(createOrder(criterion, context)));
       return sorted.stream().skip(from).limit(size).toList();
     };
+  }
+
+  /** A bucket without the value is last in both directions. */
+  private Comparator<Map.Entry<Object, Bucket>> createOrder(
+      SortCriterion criterion, RenderContext context) {
+    BucketPath path = criterion.path;
+    if (path == null) {
+      Comparator<Map.Entry<Object, Bucket>> order =
+          Map.Entry.comparingByKey(parent.getShownKeyOrder(context));
+      return criterion.isDescending ? order.reversed() : order;
+    }
+    // Double.compare puts NaN, which negation keeps, after every number.
+    double sign = criterion.isDescending ? -1 : 1;
+    return Comparator.comparingDouble(entry -> sign * path.getValue(entry, policy, context));
   }
 
   /** {@code path} is null for the key. */

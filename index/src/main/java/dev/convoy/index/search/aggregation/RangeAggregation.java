@@ -93,6 +93,11 @@ final class RangeAggregation extends BucketAggregation {
   }
 
   @Override
+  Comparator<Object> getShownKeyOrder(RenderContext context) {
+    return Comparator.comparing(key -> formatKey(key, context));
+  }
+
+  @Override
   String formatKey(Object key, RenderContext context) {
     return formatRange(parseRange(source.getField(context), ((Long) key).intValue()), context);
   }

@@ -49,6 +49,17 @@ public final class DateMath {
     }
   }
 
+  /** Returns the nanoseconds that {@link #evaluate} drops. Only rounding changes an anchor's. */
+  static int evaluateSubMillis(String text, DateFormat format, boolean roundUp) {
+    int separator = text.indexOf("||");
+    if (separator < 0) {
+      return format.parseSubMillis(text, roundUp);
+    }
+    return text.indexOf('/', separator) >= 0
+        ? 0
+        : format.parseSubMillis(text.substring(0, separator), false);
+  }
+
   /** Returns the first day of the day, week, month or year that contains {@code date}. */
   public static LocalDate truncateDate(LocalDate date, ChronoUnit unit) {
     return switch (unit) {

@@ -63,7 +63,7 @@ public record ValueParser(long nowMillis, ZoneId zone, @Nullable DateFormat form
     return DateMath.evaluate(text, format == null ? fieldFormat : format, zone, nowMillis, roundUp);
   }
 
-  /** Like {@link #parseDate}, in nanoseconds. Date math has the precision of milliseconds. */
+  /** Like {@link #parseDate}, in nanoseconds. */
   public long parseNanos(DateFormat fieldFormat, String text, boolean roundUp) {
     long millis = parseDate(fieldFormat, text, roundUp);
     boolean isRoundedUp = roundUp && millis != parseDate(fieldFormat, text, false);
@@ -71,7 +71,7 @@ public record ValueParser(long nowMillis, ZoneId zone, @Nullable DateFormat form
         millis,
         isRoundedUp
             ? (int) Conversion.NanosDate.NANOS_PER_MILLI - 1
-            : (format == null ? fieldFormat : format).parseSubMillis(text, roundUp));
+            : DateMath.evaluateSubMillis(text, format == null ? fieldFormat : format, roundUp));
   }
 
   public String formatDate(DateFormat fieldFormat, long epochMillis) {

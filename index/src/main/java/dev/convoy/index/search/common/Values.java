@@ -10,6 +10,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -61,10 +62,15 @@ public final class Values {
       return decode(type, storedValue);
     }
     double value = type.decodeDouble(storedValue);
-    if (value == (double) (long) value) {
-      return (long) value;
+    return Objects.requireNonNullElse(findInteger(value), value);
+  }
+
+  /** Returns {@code value} as a {@code long} or {@code unsigned_long} would hold it, or null. */
+  private static @Nullable Number findInteger(double value) {
+    if (value >= 0x1p63) {
+      return value < 0x1p64 ? new BigDecimal(value).toBigInteger() : null;
     }
-    return value;
+    return value == (double) (long) value ? (Number) (long) value : null;
   }
 
   /**
@@ -81,8 +87,9 @@ public final class Values {
   public static String formatKey(Object value) {
     if (value instanceof Float || value instanceof Double) {
       double number = ((Number) value).doubleValue();
-      return number == (double) (long) number
-          ? Long.toString((long) number)
+      Number integer = findInteger(number);
+      return integer != null
+          ? integer.toString()
           : BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
     }
     return value.toString();

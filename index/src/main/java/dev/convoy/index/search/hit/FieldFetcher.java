@@ -9,10 +9,12 @@ import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.mapping.ObjectField;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.Values;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
 import java.time.ZoneOffset;
@@ -37,10 +39,12 @@ public final class FieldFetcher {
   public static final FieldFetcher NONE =
       new FieldFetcher(MissingNode.getInstance(), Mapping.EMPTY);
 
+  private static final int MAX_FORMAT_COUNT = 8;
+
   private final Mapping mapping;
 
-  /** A name in both options gets the values of {@code fields}. */
-  private final Map<String, Selection> selectionsByName = new LinkedHashMap<>();
+  /** A name gets the values of its last entry in {@code fields}, or else of all its formats. */
+  private final Map<String, List<Selection>> selectionsByName = new LinkedHashMap<>();
 
   /** {@code format} is null unless the request gives a date one. */
   private record Selection(MappedField field, @Nullable DateFormat format, boolean isDocValue) {
@@ -71,16 +75,18 @@ public final class FieldFetcher {
     selectionsByName
         .values()
         .forEach(
-            selection ->
-                collector.valuesByColumn.put(selection.getColumnName(), new ArrayList<>()));
+            selections ->
+                collector.valuesByColumn.put(
+                    selections.getFirst().getColumnName(), new ArrayList<>()));
     SourceValues.visitSource(source, mapping, collector);
     Map<String, List<?>> valuesByName = new LinkedHashMap<>();
     selectionsByName.forEach(
-        (name, selection) -> {
-          List<?> values =
-              formatValues(
-                  selection,
-                  Objects.requireNonNull(collector.valuesByColumn.get(selection.getColumnName())));
+        (name, selections) -> {
+          List<Object> stored =
+              Objects.requireNonNull(
+                  collector.valuesByColumn.get(selections.getFirst().getColumnName()));
+          List<Object> values = new ArrayList<>();
+          selections.forEach(selection -> values.addAll(formatValues(selection, stored)));
           if (!values.isEmpty()) {
             valuesByName.put(name, values);
           }
@@ -106,8 +112,17 @@ public final class FieldFetcher {
         if (options.has("format") && field.type() != FieldType.DATE) {
           throw Fields.createTypeError(field, "format");
         }
-        selectionsByName.put(
-            field.name(), new Selection(field, options.findDateFormat(), isDocValue));
+        var selection = new Selection(field, options.findDateFormat(), isDocValue);
+        List<Selection> selections =
+            selectionsByName.computeIfAbsent(field.name(), _ -> new ArrayList<>());
+        if (!isDocValue) {
+          selections.clear();
+        }
+        if (!selections.contains(selection)) {
+          selections.add(selection);
+        }
+        SearchLimits.checkLimit(
+            "the formats of [" + field.name() + "]", selections.size(), MAX_FORMAT_COUNT);
       }
     }
   }
@@ -124,7 +139,22 @@ public final class FieldFetcher {
     }
     MappedField field =
         isDocValue ? Fields.findDocValuesField(mapping, pattern) : mapping.findField(pattern);
+    if (isInNestedObject(pattern) || (field != null && field.isBinary())) {
+      throw ConvoyException.illegalArgument(
+          "[fields] cannot return the [binary] or [nested] value [%s]; select it with [_source]"
+              .formatted(pattern));
+    }
     return field == null ? List.of() : List.of(field);
+  }
+
+  private boolean isInNestedObject(String name) {
+    for (int end = name.indexOf('.'); end >= 0; end = name.indexOf('.', end + 1)) {
+      ObjectField object = mapping.findObject(name.substring(0, end));
+      if (object != null && object.isNested()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static List<?> formatValues(Selection selection, List<Object> values) {

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.hit;
 
+import dev.convoy.index.mapping.Analyzers;
 import dev.convoy.index.mapping.Conversion;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -7,6 +8,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.query.PhrasePrefixQuery;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
 import java.io.IOException;
@@ -19,9 +21,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.uhighlight.DefaultPassageFormatter;
 import org.apache.lucene.search.uhighlight.FieldHighlighter;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
@@ -31,6 +41,7 @@ import org.apache.lucene.search.uhighlight.PassageFormatter;
 import org.apache.lucene.search.uhighlight.PassageScorer;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
 import org.apache.lucene.search.uhighlight.WholeBreakIterator;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
@@ -60,20 +71,29 @@ public final class Highlighter {
       new Highlighter(MissingNode.getInstance(), Mapping.EMPTY, MatchNoDocsQuery.INSTANCE);
 
   private final Query query;
+  private final boolean maySpanValues;
   private final List<HighlightedField> fields = new ArrayList<>();
 
-  /** {@code sourcePath} differs from {@code name} for a multi-field. */
+  /**
+   * {@code columnName} differs from {@code name} for an alias, and {@code sourcePath} from that for
+   * a multi-field.
+   *
+   * @param arrayHighlighter takes all values at once. It is null unless a phrase can span two.
+   */
   private record HighlightedField(
       String name,
+      String columnName,
       String sourcePath,
       int ignoreAbove,
       int maxFragmentCount,
       int tagLength,
-      UnifiedHighlighter highlighter) {}
+      UnifiedHighlighter highlighter,
+      @Nullable UnifiedHighlighter arrayHighlighter) {}
 
   /** Throws a 400 if {@code body}, the request's {@code highlight}, is invalid. */
   public Highlighter(JsonNode body, Mapping mapping, Query query) {
     this.query = query;
+    this.maySpanValues = !body.isMissingNode() && hasWidePhrase(query);
     if (body.isMissingNode()) {
       return;
     }
@@ -93,7 +113,7 @@ public final class Highlighter {
           merged.setAll((ObjectNode) Options.requireObject(pattern, overrides));
           Options options =
               Options.parse("highlight", merged, FIELD_OPTIONS.toArray(String[]::new));
-          mapping.listFields().stream()
+          mapping.listVisibleFields().stream()
               .filter(field -> !(field.conversion() instanceof Conversion.Flattened))
               .map(MappedField::name)
               .filter(name -> Wildcards.matches(pattern, name))
@@ -117,9 +137,7 @@ public final class Highlighter {
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
     for (HighlightedField field : fields) {
       List<String> fragments =
-          valuesByPath.getOrDefault(field.sourcePath, List.of()).stream()
-              .filter(value -> value.length() <= field.ignoreAbove)
-              .flatMap(value -> findFragments(field, value, budget))
+          findFragments(field, valuesByPath.getOrDefault(field.sourcePath, List.of()), budget)
               .limit(field.maxFragmentCount == 0 ? Long.MAX_VALUE : field.maxFragmentCount)
               .toList();
       fragments.forEach(fragment -> budget.reserveBytes(4L * fragment.length()));
@@ -147,31 +165,59 @@ public final class Highlighter {
     String postTag = readTag(options, "post_tags", "</em>");
     boolean escapesHtml = options.getChoice("encoder", "default", "html").equals("html");
     boolean isFragmented = isText && fragmentCount > 0;
-    UnifiedHighlighter.Builder builder =
-        UnifiedHighlighter.builderWithoutSearcher(field.getIndexAnalyzer())
-            .withFieldMatcher(queried -> !requiresFieldMatch || queried.equals(name))
-            .withWeightMatches(false)
-            .withMaxNoHighlightPassages(0)
-            .withFormatter(
-                new FragmentFormatter(
-                    new DefaultPassageFormatter(preTag, postTag, "", escapesHtml),
-                    isFragmented ? fragmentSize : 0))
-            .withBreakIterator(
-                () ->
-                    isFragmented
-                        ? LengthGoalBreakIterator.createClosestToLength(
-                            BreakIterator.getSentenceInstance(Locale.ROOT), fragmentSize, 0f)
-                        : new WholeBreakIterator());
-    String parent = name.substring(0, Math.max(0, name.lastIndexOf('.')));
-    String sourcePath = mapping.findField(parent) == null ? name : parent;
+    String column = field.columnName();
+    Function<Analyzer, UnifiedHighlighter.Builder> builders =
+        analyzer ->
+            UnifiedHighlighter.builderWithoutSearcher(analyzer)
+                .withFieldMatcher(queried -> !requiresFieldMatch || queried.equals(column))
+                .withWeightMatches(false)
+                .withMaxNoHighlightPassages(0)
+                .withFormatter(
+                    new FragmentFormatter(
+                        new DefaultPassageFormatter(preTag, postTag, "", escapesHtml),
+                        isFragmented ? fragmentSize : 0))
+                .withBreakIterator(
+                    () ->
+                        isFragmented
+                            ? LengthGoalBreakIterator.createClosestToLength(
+                                BreakIterator.getSentenceInstance(Locale.ROOT), fragmentSize, 0f)
+                            : new WholeBreakIterator());
+    String parent = column.substring(0, Math.max(0, column.lastIndexOf('.')));
+    String sourcePath = mapping.findField(parent) == null ? column : parent;
     fields.add(
         new HighlightedField(
             name,
+            column,
             sourcePath,
             field.ignoreAbove(),
             fragmentCount,
             preTag.length() + postTag.length(),
-            new SingleValueHighlighter(builder)));
+            new SingleValueHighlighter(builders.apply(field.getIndexAnalyzer())),
+            isText && maySpanValues
+                ? builders.apply(Analyzers.getWithValueGap(field.analyzerName())).build()
+                : null));
+  }
+
+  private static boolean hasWidePhrase(Query query) {
+    var maxWidth = new LongAccumulator(Math::max, 0);
+    query.visit(
+        new QueryVisitor() {
+          @Override
+          public void consumeTerms(Query leaf, Term... terms) {
+            visitLeaf(leaf);
+          }
+
+          @Override
+          public void visitLeaf(Query leaf) {
+            if (leaf instanceof PhraseQuery phrase) {
+              maxWidth.accumulate(
+                  (long) phrase.getSlop() + IntStream.of(phrase.getPositions()).max().orElse(0));
+            } else if (leaf instanceof PhrasePrefixQuery phrase) {
+              maxWidth.accumulate(phrase.getMaxWidth());
+            }
+          }
+        });
+    return maxWidth.get() > Analyzers.POSITION_INCREMENT_GAP;
   }
 
   private static String readTag(Options options, String key, String defaultTag) {
@@ -180,15 +226,29 @@ public final class Highlighter {
     return tag;
   }
 
-  private Stream<String> findFragments(HighlightedField field, String value, SearchBudget budget) {
+  private Stream<String> findFragments(
+      HighlightedField field, List<String> values, SearchBudget budget) {
+    if (field.arrayHighlighter != null && values.size() > 1) {
+      // Lucene separates the values of a field by NUL characters.
+      String text =
+          values.stream().map(value -> value.replace('\0', ' ')).collect(Collectors.joining("\0"));
+      return findFragments(field, field.arrayHighlighter, text, budget);
+    }
+    return values.stream()
+        .filter(value -> value.length() <= field.ignoreAbove)
+        .flatMap(value -> findFragments(field, field.highlighter, value, budget));
+  }
+
+  private Stream<String> findFragments(
+      HighlightedField field, UnifiedHighlighter highlighter, String value, SearchBudget budget) {
     budget.checkDeadline();
     String text = value.substring(0, Math.min(value.length(), MAX_ANALYZED_CHARACTERS));
     try (SearchBudget analysisBudget = budget.createChild()) {
       analysisBudget.reserveBytes(
           (long) text.length() * (HEAP_BYTES_PER_CHARACTER + 2 * field.tagLength));
       Object found =
-          field.highlighter.highlightWithoutSearcher(
-              field.name,
+          highlighter.highlightWithoutSearcher(
+              field.columnName,
               query,
               text,
               Math.clamp(field.maxFragmentCount, 1, SearchLimits.MAX_CLAUSE_COUNT));

@@ -233,6 +233,11 @@ public final class HitQueue {
         });
   }
 
+  /** Returns whether any match has contributed to the maximum score. */
+  public boolean hasScore() {
+    return maxScore != Float.NEGATIVE_INFINITY;
+  }
+
   void recordScore(float score) {
     maxScore = Math.max(maxScore, score);
   }

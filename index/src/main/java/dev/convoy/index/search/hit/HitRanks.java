@@ -57,6 +57,18 @@ interface HitRanks {
     };
   }
 
+  /** Gives the stored values of -0.0 and 0.0, which are -1 and 0 and sort alike, one rank. */
+  static HitRanks ofFractions(ColumnValues column, SortKey key) {
+    HitRanks stored = ofColumn(column, key);
+    return (batch, limit, ranks) -> {
+      stored.readRanks(batch, limit, ranks);
+      // A descending key swaps these two ranks.
+      for (int i = 0, count = batch.getCount(); i < count; i++) {
+        ranks[i] = ranks[i] == -1 ? 0 : ranks[i];
+      }
+    };
+  }
+
   /** Ranks sums or averages. Those of integers are rounded. */
   static HitRanks ofSums(ColumnValues column, FieldType type, SortKey key) {
     long inversion = key.descending() ? -1 : 0;

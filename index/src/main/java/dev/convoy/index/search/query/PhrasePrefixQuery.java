@@ -70,6 +70,11 @@ public final class PhrasePrefixQuery extends Query {
         : new PhrasePrefixQuery(new Phrase(field, tokens, positions, slop, maxExpansionCount));
   }
 
+  /** Returns the largest distance between the positions of one match. */
+  public long getMaxWidth() {
+    return (long) phrase.slop + phrase.positions.getLast();
+  }
+
   int countTerms() {
     return phrase.tokens.size() + phrase.maxExpansionCount;
   }

@@ -34,6 +34,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
@@ -200,13 +201,18 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
         text -> matchFlags == 0 ? RegularExpressions.findLiteral(text, syntaxFlags) : "");
   }
 
-  /** Every close term scores alike, and the exact one adds its own score. */
+  /**
+   * Every close term scores alike, and the exact one adds its own score. The wrapper keeps {@code
+   * minimum_should_match} from that optional clause.
+   */
   Query createFuzzy(String name, String text, Fuzziness fuzziness) {
     Query close = createAutomaton(name, "fuzzy", text, fuzziness::createAutomaton, _ -> "");
-    return new BooleanQuery.Builder()
-        .add(close, Occur.MUST)
-        .add(createTerm(name, text, false), Occur.SHOULD)
-        .build();
+    Query scored =
+        new BooleanQuery.Builder()
+            .add(close, Occur.MUST)
+            .add(createTerm(name, text, false), Occur.SHOULD)
+            .build();
+    return new DisjunctionMaxQuery(List.of(scored), 0);
   }
 
   private Query createAutomaton(

@@ -331,13 +331,8 @@ record TextQueries(TermQueries terms) {
         field != null && (field.type() == FieldType.TEXT || mode.analyzer != null)
             ? analyzeText(mode.selectAnalyzer(field), name, text)
             : List.of(text);
-    // The wrapper keeps minimum_should_match from the clauses of a single token.
     return combineClauses(
-        tokens.stream()
-            .<Query>map(
-                token ->
-                    new DisjunctionMaxQuery(List.of(terms.createFuzzy(name, token, fuzziness)), 0))
-            .toList(),
+        tokens.stream().map(token -> terms.createFuzzy(name, token, fuzziness)).toList(),
         mode.operator);
   }
 

@@ -2,7 +2,9 @@ package dev.convoy.server.api.read;
 
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.server.api.write.LeaderForwarder;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.http.Router;
@@ -100,7 +102,17 @@ public final class SearchModule implements Closeable {
     pointsInTime = new PointInTimeService(coordinator, remoteReader);
     scrolls = new ScrollService(searches, pointsInTime);
     remoteReader.registerRead(
-        Action.SEARCH, input -> new SearchRead(SearchRequest.readFrom(input)));
+        Action.SEARCH,
+        input -> {
+          SearchRequest request = SearchRequest.readFrom(input);
+          // A coordinator of 0.3.0 passes the query on unparsed, and would misread the hits.
+          if (!Capability.NAMED_QUERIES.isActive(metadata.getState().cluster())
+              && request.hasNamedQuery()) {
+            throw ConvoyException.illegalArgument(
+                "[_name] is not available until every node has been upgraded");
+          }
+          return new SearchRead(request);
+        });
     remoteReader.registerRead(Action.GET, GetRead::readFrom);
     pointsInTime.registerActions();
     scrolls.registerActions();
