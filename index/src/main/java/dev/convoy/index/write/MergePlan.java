@@ -164,6 +164,8 @@ final class MergePlan implements MergeWriter {
     Mapping catalog = Mapping.parse(index.getMappingJson());
     try {
       var _ = catalog.merge(mapping);
+      // An update that omits `enabled` conflicts with nothing, so each side must be the update.
+      var _ = mapping.merge(catalog);
       return catalog.mergeDynamic(mapping).equals(catalog);
     } catch (ConvoyException conflict) {
       return false;

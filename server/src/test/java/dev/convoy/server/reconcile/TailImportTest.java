@@ -64,6 +64,24 @@ class TailImportTest extends ThreeRegionTestCase {
     }
   }
 
+  @Test
+  void unforkedLogWithAnObjectThatTheLeaderDisabledIsIndexedAgain() throws IOException {
+    home.startEpoch(1);
+    promoteEast();
+    home.write(INDEX, "tail", "{'detail':{'code':7}}");
+    east.mergeMapping(
+        "{'properties':{'detail':{'enabled':false,'properties':{'code':{'type':'long'}}}}}"
+            .replace('\'', '"'));
+
+    east.importTail(home);
+
+    expectedSources.put("tail", "{'detail':{'code':7}}");
+    assertContents(east);
+    try (ShardSnapshot snapshot = east.index.acquireSnapshot()) {
+      assertThat(snapshot.getMapping().json()).contains("\"enabled\":false");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void laterOriginWinsWhateverTheContent(boolean hasInitialLevelTail) throws IOException {

@@ -15,6 +15,7 @@ import dev.convoy.protocol.controller.following.OmittedIndices;
 import dev.convoy.protocol.controller.leadership.Incarnations;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.leadership.Upgrades;
 import dev.convoy.protocol.controller.restore.IndexCopies;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.HashSet;
@@ -173,6 +174,9 @@ public final class CatalogAdoption {
   }
 
   private static void mergeChanges(Transaction transaction, ClusterState source) {
+    // The member can have a level that was raised just before the failover. Every node supported
+    // it then, and the member's mappings, settings and records may need it.
+    Upgrades.raiseLevel(transaction, source.cluster().getFeatureLevel());
     // This cluster's next change must order after every change that it merges.
     Incarnations.observeIncarnation(transaction, source.cluster().getIncarnation());
     ClusterState before = transaction.getState();

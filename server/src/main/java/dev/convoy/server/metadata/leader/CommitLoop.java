@@ -2,6 +2,7 @@ package dev.convoy.server.metadata.leader;
 
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.mapping.Normalizers;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
@@ -30,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,10 @@ final class CommitLoop {
   private final List<Runnable> commitCallbacks = new ArrayList<>();
   private final Map<String, CommandResult> batchResults = new LinkedHashMap<>();
   private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+
+  /** Includes the open transaction, in which a merge of catalogs can raise the feature level. */
+  private Supplier<ClusterState> pendingState = () -> ClusterState.EMPTY;
+
   private boolean commitRequired;
   private long tickIntervalMillis;
   private volatile boolean stopped;
@@ -182,6 +188,7 @@ final class CommitLoop {
       var controller =
           new Controller(
               context.clusterName(), context.history().getState(), this::mergeMappings, random);
+      pendingState = controller::getState;
       controller.setCatalogLimit(HeapBudgets.ofMaxHeap().catalogBytes);
       LOGGER.info("leading the controllers in Raft term {}", context.raftTerm());
       onStart.accept(controller);
@@ -256,7 +263,7 @@ final class CommitLoop {
     if (!dynamic && !currentJson.isEmpty()) {
       merged.checkReferences();
     }
-    merged.checkFeatureLevel(context.history().getState().cluster());
+    merged.checkFeatureLevel(pendingState.get().cluster());
     return merged.toJson().intern();
   }
 }
