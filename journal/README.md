@@ -28,6 +28,7 @@ The [manual](../README.md#manual) describes today's.
 | [freshness](freshness.md) | Bounding staleness without synchronized clocks |
 | [checkpoint-tokens](checkpoint-tokens.md) | Tokens of absent indices |
 | [retention-leases](retention-leases.md) | Keeping history for a paused follower |
+| [promotion-leases](promotion-leases.md) | What a new leader keeps for members that have no lease yet |
 | [transport](transport.md) | Connections, compression, failure detection and reconnect storms |
 | [one-slow-node](one-slow-node.md) | Freshness, packing delays and hedges while one node is slow |
 | [packed-frames](packed-frames.md) | Fewer bytes between zones and regions |

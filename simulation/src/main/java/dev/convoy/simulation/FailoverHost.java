@@ -5,9 +5,11 @@ import static dev.convoy.simulation.Scheduler.SECOND;
 
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
+import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
 import dev.convoy.protocol.failover.LeaderAuthority;
@@ -172,9 +174,15 @@ final class FailoverHost {
       ShardSample sample =
           EndSurvey.sampleEnd(
               node.getState(), copy.shardId, copy.getStatus(), copy.getAppliedEnd());
-      if (sample != null) {
-        response.addSamples(sample);
+      if (sample == null) {
+        continue;
       }
+      ShardSample.Builder extended = sample.toBuilder();
+      IndexInfo index = node.getState().indices().get(copy.shardId.indexUuid());
+      if (index != null && PromotionLeases.needsLastRecordEpoch(node.getState().cluster(), index)) {
+        extended.setLastRecordEpoch(copy.getApplied().getLineage().getLastBranch().epoch());
+      }
+      response.addSamples(extended);
     }
     return response.build();
   }

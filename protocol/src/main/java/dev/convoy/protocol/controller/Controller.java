@@ -21,6 +21,7 @@ import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MetadataRollbacks;
 import dev.convoy.protocol.controller.leadership.Upgrades;
 import dev.convoy.protocol.controller.lifecycle.Lifecycle;
+import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
 import dev.convoy.protocol.controller.lifecycle.Retention;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.merge.TailSources;
@@ -185,6 +186,7 @@ public final class Controller {
     update(nowMillis, rebalancer::rebalanceIfDue);
     update(nowMillis, searchScaler::scaleIfDue);
     lifecycle.runIfDue(transaction, nowMillis);
+    update(nowMillis, PromotionLeases::recordPromotionIfMissing);
     update(nowMillis, retention::deleteExpiredIndices);
     update(nowMillis, RepositoryOperations::advanceOperations);
     update(nowMillis, restores::advanceIfDue);

@@ -2,6 +2,7 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.RetentionLease;
+import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
 import dev.convoy.protocol.replication.message.Wire;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,7 +15,8 @@ import java.util.Map;
  *     election
  * @param copySeqNo for the connected copies of this cluster. One that returns later takes the
  *     stored commit.
- * @param leaseSeqNo for the followers that are connected or have a retention lease
+ * @param leaseSeqNo for the followers that are connected, have a retention lease, or have had no
+ *     chance to take one since a promotion
  */
 public record HistoryDemand(boolean isReady, long copySeqNo, long leaseSeqNo) {
   static HistoryDemand compute(ShardCopy copy, ClusterInfo cluster) {
@@ -42,7 +44,9 @@ public record HistoryDemand(boolean isReady, long copySeqNo, long leaseSeqNo) {
     return new HistoryDemand(
         isReady(copy),
         copySeqNo,
-        followerSeqNos.values().stream().reduce(Long.MAX_VALUE, Math::min));
+        PromotionLeases.retainsHistory(cluster, copy.getIndex())
+            ? 0
+            : followerSeqNos.values().stream().reduce(Long.MAX_VALUE, Math::min));
   }
 
   /** Returns whether a member has exchanged {@code uuid} for another one, as after a restore. */

@@ -334,13 +334,17 @@ public final class Following {
   /** Stores an index whose source of writes changed. Its shards switch in a new term. */
   public static void changeRole(
       Transaction transaction, IndexInfo index, List<RemoteShard> tailSources) {
+    IndexInfo former = transaction.getIndex(index.getUuid());
     transaction.putIndex(
         LocalSettings.keepAcrossRoles(
-            transaction.getIndex(index.getUuid()),
+            former,
             FrozenLogs.clearRecord(PendingDeletions.clearChecks(index).toBuilder()).build()));
     for (ShardPlacement shard : transaction.listShards(index)) {
+      // Leases from an earlier period as the leader say nothing about the present log.
+      ShardPlacement.Builder placement =
+          former.hasFollow() ? shard.toBuilder().clearLeases() : shard.toBuilder();
       transaction.putShard(
-          ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary())
+          ShardReconciler.startTerm(placement, shard.getPrimary())
               .clearUpstream()
               .clearTailSources()
               .addAllTailSources(tailSources));

@@ -13,6 +13,7 @@ import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.following.AutoFollowPattern;
 import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
 import dev.convoy.protocol.controller.merge.IndexMerges;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
@@ -126,6 +127,7 @@ public final class Leadership {
         });
     Incarnations.beginAbove(transaction, 0);
     Completeness.beginEpoch(transaction, before, handover);
+    PromotionLeases.recordPromotion(transaction, before);
     RoleChanges.startChange(
         transaction,
         RoleChange.newBuilder()

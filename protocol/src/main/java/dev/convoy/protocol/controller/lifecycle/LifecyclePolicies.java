@@ -3,7 +3,9 @@ package dev.convoy.protocol.controller.lifecycle;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RunningTime;
+import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.protocol.controller.catalog.IndexTemplate;
 import dev.convoy.protocol.controller.leadership.Completeness;
@@ -11,12 +13,12 @@ import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
 import dev.convoy.protocol.controller.settings.DataRetention;
 import dev.convoy.protocol.controller.settings.IndexSettings;
+import dev.convoy.protocol.controller.settings.Names;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +47,14 @@ public final class LifecyclePolicies {
   public @Nullable String findProblem(IndexInfo index) {
     String name = getPolicyName(index.getSettingsMap());
     if (RetentionHolds.isHeld(name)) {
+      String policyName = RetentionHolds.removeHold(name);
       return ("index [%s] is held and does not expire, because merged catalogs differ in its"
-              + " retention. Check lifecycle policy [%s] and put it again, or set [%s]")
+              + " retention. Check lifecycle policy [%s] and %sset [%s]")
           .formatted(
-              index.getName(), RetentionHolds.removeHold(name), IndexSettings.LIFECYCLE_NAME);
+              index.getName(),
+              policyName,
+              DataRetention.isBuiltIn(policyName) ? "" : "put it again, or ",
+              IndexSettings.LIFECYCLE_NAME);
     }
     if (!name.isEmpty() && findPolicyJson(state, name) == null) {
       return "lifecycle policy [%s] of index [%s] does not exist".formatted(name, index.getName());
@@ -66,26 +72,50 @@ public final class LifecyclePolicies {
     if (!Completeness.mayLackCatalogChange(state.cluster())) {
       return 0;
     }
-    Set<String> pausedNames =
+    Stream<String> storedNames =
+        state.listResources(Resource.Kind.LIFECYCLE_POLICY).stream()
+            .map(Resource::getName)
+            .filter(name -> isUnverified(Resource.Kind.LIFECYCLE_POLICY, name));
+    Stream<String> indexNames =
         state
             .indexTable()
-            .selectByOutline(IndexInfo::getTemplateUnverified)
-            .filter(this::awaitsTemplate)
-            .map(index -> getPolicyName(index.getSettingsMap()))
-            .collect(Collectors.toSet());
-    return state.listResources(Resource.Kind.LIFECYCLE_POLICY).stream()
-        .map(Resource::getName)
-        .filter(
-            name ->
-                pausedNames.contains(name) || isUnverified(Resource.Kind.LIFECYCLE_POLICY, name))
+            .selectByOutline(
+                index ->
+                    index.getTemplateUnverified()
+                        || DataRetention.isBuiltIn(getPolicyName(index.getSettingsMap())))
+            .filter(index -> !ClusterState.isDeleted(index) && isPaused(index))
+            .map(index -> getPolicyName(index.getSettingsMap()));
+    return Stream.concat(storedNames, indexNames)
+        .distinct()
         .filter(name -> getPolicy(name).hasDelete())
         .count();
   }
 
   /** Returns whether another cluster may hold a change that would keep {@code index} longer. */
   boolean isPaused(IndexInfo index) {
-    return isUnverified(Resource.Kind.LIFECYCLE_POLICY, getPolicyName(index.getSettingsMap()))
+    String name = getPolicyName(index.getSettingsMap());
+    return (DataRetention.isBuiltIn(name)
+            ? mayLackPolicyName(index)
+            : isUnverified(Resource.Kind.LIFECYCLE_POLICY, name))
         || awaitsTemplate(index);
+  }
+
+  /**
+   * Returns whether another cluster may have named another policy for {@code index}. That is the
+   * only way to extend a built-in policy, and a user confirms one by naming it again.
+   */
+  private boolean mayLackPolicyName(IndexInfo index) {
+    if (!Completeness.mayLackCatalogChange(state.cluster())) {
+      return false;
+    }
+    if (RetentionGuard.hasUsersPolicy(state, index)) {
+      String key = ChangeKeys.forSetting(index.getUuid(), IndexSettings.LIFECYCLE_NAME);
+      return mayBeReplaced(CatalogChanges.getOrigin(state, key));
+    }
+    // A local index gets its origin at the promotion, and another cluster may have a copy of it.
+    return !index.getTemplateUnverified()
+        || index.getWasLocal()
+        || mayBeReplaced(index.getOrigin());
   }
 
   /**
@@ -110,22 +140,44 @@ public final class LifecyclePolicies {
     if (template == null) {
       return _ -> true;
     }
-    boolean isConfirmed =
-        !isUnverified(Resource.Kind.INDEX_TEMPLATE, template.name())
-            && template.componentNames().stream()
-                .noneMatch(name -> isUnverified(Resource.Kind.COMPONENT_TEMPLATE, name));
     String policyName = template.findPolicyName(state);
+    // A user who puts the template from which a merge has made a copy confirms the copy too.
+    Stream<IndexTemplate> candidates =
+        getChange(Resource.Kind.INDEX_TEMPLATE, template.name()).getIsAutomatic()
+            ? IndexTemplate.listAll(state).stream()
+                .filter(other -> Names.matchesAny(other.patterns(), target))
+                .filter(other -> Objects.equals(policyName, other.findPolicyName(state)))
+            : Stream.of(template);
+    boolean isConfirmed = candidates.anyMatch(this::isConfirmed);
     return name -> isConfirmed && name.equals(policyName);
   }
 
-  /** Returns whether another cluster may hold a newer version of the resource. */
+  private boolean isConfirmed(IndexTemplate template) {
+    return !isUnverified(Resource.Kind.INDEX_TEMPLATE, template.name())
+        && template.componentNames().stream()
+            .noneMatch(name -> isUnverified(Resource.Kind.COMPONENT_TEMPLATE, name));
+  }
+
+  /**
+   * Returns whether another cluster may hold a newer version of the resource, or of the one from
+   * which a merge has derived it.
+   */
   private boolean isUnverified(Resource.Kind kind, String name) {
-    Resource resource = state.findResource(kind, name);
-    return resource != null
-        && Completeness.mayLackCatalogChange(state.cluster())
-        && Completeness.mayLackCatalogChangeAfter(
-            state.cluster(),
-            CatalogChanges.getOrigin(state, ChangeKeys.forResource(resource)).getIncarnation());
+    if (!Completeness.mayLackCatalogChange(state.cluster())
+        || state.findResource(kind, name) == null) {
+      return false;
+    }
+    CatalogChange change = getChange(kind, name);
+    return change.getIsAutomatic() || mayBeReplaced(change.getOrigin());
+  }
+
+  private boolean mayBeReplaced(IndexOrigin origin) {
+    return Completeness.mayLackCatalogChangeAfter(state.cluster(), origin.getIncarnation());
+  }
+
+  private CatalogChange getChange(Resource.Kind kind, String name) {
+    return CatalogChanges.getChange(
+        state, ChangeKeys.forResource(Resource.newBuilder().setKind(kind).setName(name).build()));
   }
 
   /** Returns {@link LifecyclePolicy#NONE} if {@code index} names no policy or a missing one. */

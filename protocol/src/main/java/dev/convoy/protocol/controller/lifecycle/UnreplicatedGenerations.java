@@ -1,11 +1,13 @@
 package dev.convoy.protocol.controller.lifecycle;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RetentionLease;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
-import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
@@ -13,13 +15,22 @@ import dev.convoy.protocol.controller.placement.ShardExpiry;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delays the expiry of a generation whose writes a possible successor may lack. That cluster can
  * take over and extend the policy, and then needs the tail. {@link RetainedDeletions} keeps the
  * copies of every other deleted index.
+ *
+ * <p>A missing lease is no evidence that a member holds a shard; see {@link PromotionLeases}.
  */
 public final class UnreplicatedGenerations {
+  /** The state of a member that may lack some writes of a shard. */
+  private enum Lag {
+    FETCHING,
+    IDLE
+  }
+
   private UnreplicatedGenerations() {}
 
   /**
@@ -29,12 +40,11 @@ public final class UnreplicatedGenerations {
    */
   static boolean shouldDelayExpiry(Transaction transaction, IndexInfo index, long overdueMillis) {
     ClusterInfo cluster = transaction.getCluster();
-    StreamInfo stream = transaction.getState().streams().get(index.getStream());
-    return stream != null
+    return transaction.getState().streams().containsKey(index.getStream())
         && Leadership.isLeader(cluster)
         && overdueMillis < ShardExpiry.getLeasePeriodMillis(index)
         && RetainedDeletions.listPossibleSuccessors(cluster).stream()
-            .anyMatch(member -> mayLackWrites(transaction, member, stream, index))
+            .anyMatch(member -> mayLackWrites(transaction, member, index))
         && !hasLowDisk(transaction);
   }
 
@@ -44,36 +54,59 @@ public final class UnreplicatedGenerations {
    */
   public static boolean hasLaggingFollower(Transaction transaction, IndexInfo index) {
     return RetainedDeletions.listPossibleSuccessors(transaction.getCluster()).stream()
-        .flatMap(member -> streamLaggingLeases(transaction, member, index))
-        .anyMatch(lease -> lease.getIdleSinceMillis() == 0);
+        .flatMap(member -> streamLags(transaction, member, index))
+        .anyMatch(lag -> lag == Lag.FETCHING);
   }
 
   /**
    * A lease becomes idle only after a timeout, so a follower that has not mirrored the rollover
    * counts as disconnected too.
    */
-  private static boolean mayLackWrites(
-      Transaction transaction, String member, StreamInfo stream, IndexInfo index) {
-    List<Long> uuids = stream.getIndexUuidsList();
-    IndexInfo nextGeneration = transaction.getIndex(uuids.get(uuids.indexOf(index.getUuid()) + 1));
-    boolean hasMirroredRollover = transaction.isMirroredBy(member, nextGeneration.getOrigin());
-    return streamLaggingLeases(transaction, member, index)
-        .anyMatch(lease -> lease.getIdleSinceMillis() != 0 || !hasMirroredRollover);
+  private static boolean mayLackWrites(Transaction transaction, String member, IndexInfo index) {
+    boolean hasMirroredRollover = hasMirroredRollover(transaction, member, index);
+    return streamLags(transaction, member, index)
+        .anyMatch(lag -> lag == Lag.IDLE || !hasMirroredRollover);
   }
 
-  /** Returns the leases of {@code member} that are not known to have reached their shard's end. */
-  private static Stream<RetentionLease> streamLaggingLeases(
+  private static boolean hasMirroredRollover(
       Transaction transaction, String member, IndexInfo index) {
-    String clusterUuid =
-        Members.getMember(transaction.getCluster(), member).getBoot().getClusterUuid();
+    List<Long> uuids =
+        requireNonNull(transaction.getState().streams().get(index.getStream())).getIndexUuidsList();
+    IndexInfo nextGeneration = transaction.getIndex(uuids.get(uuids.indexOf(index.getUuid()) + 1));
+    return transaction.isMirroredBy(member, nextGeneration.getOrigin());
+  }
+
+  /** Has an element for each shard of {@code index} that {@code member} is not known to hold. */
+  private static Stream<Lag> streamLags(Transaction transaction, String member, IndexInfo index) {
     return transaction.listShards(index).stream()
-        .flatMap(
-            shard -> {
-              ShardSample sample = transaction.getSamples().getSample(shard.getKey());
-              return shard.getLeasesList().stream()
-                  .filter(lease -> lease.getClusterUuid().equals(clusterUuid))
-                  .filter(lease -> !sample.hasKey() || lease.getRetainedFrom() < sample.getEnd());
-            });
+        .flatMap(shard -> Stream.ofNullable(findLag(transaction, member, index, shard)));
+  }
+
+  /** Returns null if {@code member} holds {@code shard}, or its lease has expired. */
+  private static @Nullable Lag findLag(
+      Transaction transaction, String member, IndexInfo index, ShardPlacement shard) {
+    ClusterInfo cluster = transaction.getCluster();
+    String clusterUuid = Members.getMember(cluster, member).getBoot().getClusterUuid();
+    ShardSample sample = transaction.getSamples().getSample(shard.getKey());
+    long end = sample.hasKey() ? sample.getEnd() : Long.MAX_VALUE;
+    for (RetentionLease lease : shard.getLeasesList()) {
+      if (lease.getClusterUuid().equals(clusterUuid)) {
+        if (lease.getRetainedFrom() >= end) {
+          return null;
+        }
+        return lease.getIdleSinceMillis() == 0 ? Lag.FETCHING : Lag.IDLE;
+      }
+    }
+    if (end == 0
+        || !PromotionLeases.isMissingLeaseValid(transaction, index)
+        || PromotionLeases.isHeldByPredecessor(cluster, member, index, sample)) {
+      return null;
+    }
+    // A connected member may be about to subscribe. It may also skip the stream, or have frozen it.
+    return !PromotionLeases.isAbsent(cluster, member)
+            && hasMirroredRollover(transaction, member, index)
+        ? Lag.FETCHING
+        : Lag.IDLE;
   }
 
   /** Retention resumes before a disk is full, which would stop writes. */

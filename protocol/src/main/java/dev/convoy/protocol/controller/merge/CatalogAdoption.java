@@ -16,6 +16,7 @@ import dev.convoy.protocol.controller.leadership.Incarnations;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.leadership.Upgrades;
+import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
 import dev.convoy.protocol.controller.restore.IndexCopies;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.HashSet;
@@ -125,6 +126,7 @@ public final class CatalogAdoption {
     DisputedRetention.holdAdoptedIndices(transaction, before, source, adoption.listMissingUuids());
     MergedRetention.protectAdoptedTemplates(transaction, before, source);
     mergeMarks(transaction, source.cluster());
+    PromotionLeases.addLeases(transaction, source);
     MemberReports.onCatalogMerged(transaction, source.cluster());
     return true;
   }

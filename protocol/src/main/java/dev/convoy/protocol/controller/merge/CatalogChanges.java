@@ -170,7 +170,8 @@ public final class CatalogChanges {
   public static void recordKeptResource(Transaction transaction, Resource resource) {
     recordOwnChange(
         transaction,
-        getChange(transaction.getState(), ChangeKeys.forResource(resource)).toBuilder());
+        getChange(transaction.getState(), ChangeKeys.forResource(resource)).toBuilder()
+            .setIsAutomatic(true));
   }
 
   /** Records that a merge has selected the longer of two policies for index {@code uuid}. */

@@ -32,9 +32,11 @@ public final class Reports {
       case REPAIR_FINISHED ->
           ShardReconciler.reconcile(transaction, shard.clearRepairTerm().clearAcceptsDataLoss());
       case END_INCARNATION -> ShardRepairs.endIncarnation(transaction, report.getEndIncarnation());
+      // A primary ends no lease, and may not have seen one that the controller has just added.
       case LEASES ->
           transaction.putShard(
-              shard.clearLeases().addAllLeases(report.getLeases().getLeasesList()));
+              ShardExpiry.mergeLeases(
+                  shard, report.getLeases().getLeasesList(), current.getLeasesList()));
       case COMMIT -> transaction.putShard(shard.setCommit(report.getCommit()));
       case TAIL_RECOVERY_STARTED ->
           TailSources.recordRecoveryStart(transaction, current, report.getTailRecoveryStarted());

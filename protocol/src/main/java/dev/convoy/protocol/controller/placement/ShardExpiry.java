@@ -12,7 +12,10 @@ import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.state.DeadlineQueue;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Ends idle retention leases and abandoned commit pins, by running time. */
 public final class ShardExpiry {
@@ -98,6 +101,18 @@ public final class ShardExpiry {
     return DeadlineQueue.computeDeadline(
         lease.getIdleSinceRunningMillis(),
         getLeasePeriodMillis(Objects.requireNonNull(state.indices().get(shardId.indexUuid()))));
+  }
+
+  /**
+   * Gives {@code shard} one lease for each cluster, ordered by UUID. That of {@code preferred}
+   * replaces that of {@code others}.
+   */
+  public static ShardPlacement.Builder mergeLeases(
+      ShardPlacement.Builder shard, List<RetentionLease> preferred, List<RetentionLease> others) {
+    Map<String, RetentionLease> leasesByUuid = new TreeMap<>();
+    Stream.concat(preferred.stream(), others.stream())
+        .forEach(lease -> leasesByUuid.putIfAbsent(lease.getClusterUuid(), lease));
+    return shard.clearLeases().addAllLeases(leasesByUuid.values());
   }
 
   /** Returns how long the history of {@code index} is kept for a follower that does not fetch. */

@@ -35,9 +35,13 @@ public final class DataRetention {
     return PREFIX + retention.strip();
   }
 
+  public static boolean isBuiltIn(String policyName) {
+    return policyName.startsWith(PREFIX);
+  }
+
   /** Returns the body of the built-in policy {@code name}, or null if there is none. */
   public static @Nullable String findPolicyJson(String name) {
-    if (!name.startsWith(PREFIX)) {
+    if (!isBuiltIn(name)) {
       return null;
     }
     String text = name.substring(PREFIX.length());

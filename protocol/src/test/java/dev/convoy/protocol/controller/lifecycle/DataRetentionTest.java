@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
+import dev.convoy.protocol.controller.leadership.Completeness;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,23 @@ class DataRetentionTest extends TwoClusterTestCase {
     east.rollOver("events");
     east.advance(Duration.ofDays(8));
     assertThat(east.listBackingIndices("events")).contains(first, writeIndex);
+  }
+
+  @Test
+  void promotionPausesAnIndexUntilItsPolicyIsNamedAgain() {
+    home.update(Completeness::trackLineage);
+    putTemplate(home, "'lifecycle':{'data_retention':'1d'}");
+    String first = createRolledOverGeneration(home);
+    east.follow(home, "*");
+    east.promote(2);
+
+    east.advance(Duration.ofDays(2));
+    assertThat(east.getIndex(first)).isNotNull();
+    assertThat(new LifecyclePolicies(east.getState()).countPausedPolicies()).isEqualTo(1);
+
+    east.putIndexSetting(first, "index.lifecycle.name", "_retention:1d");
+    east.advance(Duration.ZERO);
+    assertThat(east.getIndex(first)).isNull();
   }
 
   @Test

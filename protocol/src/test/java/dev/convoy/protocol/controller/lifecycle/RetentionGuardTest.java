@@ -426,6 +426,8 @@ class RetentionGuardTest extends TwoClusterTestCase {
     createStreamAndFollow("short");
     east.promote(2);
     String stale = east.rollOver("events-0").getOldIndex();
+    // It is empty, so home lacks none of its writes.
+    east.recordSample(stale, 0);
 
     putStreamPolicy(east, "short", SHORT);
     east.advance(Duration.ofHours(2 * SHORT));
@@ -438,6 +440,31 @@ class RetentionGuardTest extends TwoClusterTestCase {
     }
     east.advance(Duration.ZERO);
     assertThat(east.getIndex(stale)).isNull();
+  }
+
+  @Test
+  void templateCopyOfAPromotionAwaitsTheConfirmationOfItsOriginal() {
+    home.update(Completeness::trackLineage);
+    putStreamPolicy(home, "long", LONG);
+    putStreamTemplate(home, "events", "events-*", "long");
+    home.create("events-0");
+    east.follow(home, "*");
+    putStreamPolicy(east, "scratch", SHORT);
+    east.putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        "scratch",
+        "{'index_patterns':'events-*','priority':9,'data_stream':{},"
+            + "'template':{'settings':{'index.lifecycle.name':'scratch'}}}");
+    east.promote(2);
+    String generation = east.rollOver("events-0").getOldIndex();
+
+    putStreamPolicy(east, "long", LONG);
+    east.advance(Duration.ofHours(2 * LONG));
+    assertThat(east.getIndex(generation)).isNotNull();
+
+    putStreamTemplate(east, "events", "events-*", "long");
+    east.advance(Duration.ZERO);
+    assertThat(east.getIndex(generation)).isNull();
   }
 
   @Test

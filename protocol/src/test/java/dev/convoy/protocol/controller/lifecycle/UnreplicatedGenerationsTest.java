@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
@@ -40,7 +41,8 @@ class UnreplicatedGenerationsTest extends TwoClusterTestCase {
     "east-uuid, 9, false, false, true",
     "east-uuid, 9, false, true, false",
     "east-uuid, 10, true, false, false",
-    "other-uuid, 9, true, false, false"
+    "other-uuid, 9, true, true, false",
+    "other-uuid, 10, false, false, true"
   })
   void expiryWaitsOnlyForADisconnectedSuccessorThatLacksWrites(
       String uuid, long retainedFrom, boolean isIdle, boolean isMirrored, boolean expectedKept) {
@@ -60,6 +62,28 @@ class UnreplicatedGenerationsTest extends TwoClusterTestCase {
     assertThat(isGenerationKept()).isTrue();
     home.advance(Duration.ofMinutes(2));
     assertThat(isGenerationKept()).isFalse();
+  }
+
+  @Test
+  void missingLeaseExpiresOnePeriodAfterTheCreation() {
+    home.advance(Duration.ofHours(12).minusMinutes(1));
+    assertThat(isGenerationKept()).isTrue();
+    home.advance(Duration.ofMinutes(2));
+    assertThat(home.getState().listDeletedIndices()).noneMatch(this::isKeptForSuccessor);
+    assertThat(isGenerationKept()).isFalse();
+  }
+
+  @Test
+  void connectedFollowerWithoutALeaseKeepsTheCopies() {
+    home.update(transaction -> transaction.setMirrorPredicate((_, _) -> true));
+    home.advanceWithoutTick(Duration.ofHours(2));
+
+    home.update(
+        transaction -> Retention.removeExpiredIndex(transaction, home.getIndex(GENERATION)));
+
+    assertThat(home.getState().listDeletedIndices())
+        .singleElement()
+        .matches(this::isKeptForSuccessor);
   }
 
   @Test
@@ -110,6 +134,10 @@ class UnreplicatedGenerationsTest extends TwoClusterTestCase {
         transaction ->
             transaction.putShard(
                 home.getShard(GENERATION).toBuilder().clearLeases().addLeases(lease)));
+  }
+
+  private boolean isKeptForSuccessor(IndexInfo index) {
+    return !index.getRetainedDeletion().getIsForUploadOnly();
   }
 
   private boolean isGenerationKept() {

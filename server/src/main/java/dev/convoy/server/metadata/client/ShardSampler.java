@@ -4,9 +4,11 @@ import dev.convoy.index.ShardStatistics;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.model.proto.ShardSurveyRequest;
+import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.server.copy.ShardService;
 import java.io.IOException;
@@ -85,8 +87,13 @@ public final class ShardSampler {
     try {
       if (!key.equals(reportedSamples.get(copy))) {
         ShardStatistics statistics = copy.getIndex().getStatistics();
+        ShardSample.Builder sample = position.toBuilder();
+        IndexInfo index = state.indices().get(shardId.indexUuid());
+        if (index != null && PromotionLeases.needsLastRecordEpoch(state.cluster(), index)) {
+          sample.setLastRecordEpoch(copy.getIndex().getLineage().getLastBranch().epoch());
+        }
         survey.addSamples(
-            position.toBuilder()
+            sample
                 .setDocumentCount(statistics.documentCount())
                 .setSizeBytes(statistics.sizeBytes()));
         reportedSamples.put(copy, key);
