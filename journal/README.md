@@ -57,6 +57,7 @@ The [manual](../README.md#manual) describes today's.
 | Entry | Subject |
 |---|---|
 | [metadata-log](metadata-log.md) | The Raft log of the metadata |
+| [raft-files](raft-files.md) | Torn entries, fsyncs and evidence of damage in the Raft files |
 | [metadata-size](metadata-size.md) | Large catalogs and shared mappings |
 | [controller-membership](controller-membership.md) | Controllers that move, grow and restart |
 | [placement-groups](placement-groups.md) | Bounding the primaries that a bulk contacts |

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 
 /** File operations that survive a power loss. */
 public final class DurableFiles {
@@ -22,11 +23,12 @@ public final class DurableFiles {
   }
 
   /** Creates {@code directory} and its missing ancestors, durably. */
-  public static void createDirectories(Path directory) throws IOException {
+  public static void createDirectories(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
     Path parent = directory.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(directory)) {
-      createDirectories(parent);
-      Files.createDirectories(directory);
+      createDirectories(parent, attributes);
+      Files.createDirectories(directory, attributes);
       syncDirectory(parent);
     }
   }

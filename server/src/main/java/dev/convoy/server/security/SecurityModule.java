@@ -6,6 +6,7 @@ import dev.convoy.server.config.SecurityConfig;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.storage.DurableFiles;
 import dev.convoy.transport.TransportTls;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -79,7 +80,7 @@ public final class SecurityModule {
    * an operator may have given to a backup agent, and loses that of all other users.
    */
   public static void createDataDirectory(Path directory) throws IOException {
-    Files.createDirectories(
+    DurableFiles.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(directory);

@@ -154,6 +154,72 @@ class ControllerRepairTest {
   }
 
   @Test
+  void onlyControllerRefusesALogThatHasLostItsEnd() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 1)) {
+      assertCommits(cluster, 0);
+      cluster.stop(0);
+      Path group = findFile(cluster.getDataDirectory(0), "sm").getParent();
+      IOUtils.rm(group.resolve("sm"));
+      Files.delete(findFile(group, "log_inprogress_.*"));
+
+      assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("are missing; restore them");
+    }
+  }
+
+  @Test
+  void failedStartWithoutEvidenceOfDamageMovesNothing() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      waitForEqualLogs(cluster, 0);
+      cluster.stop(2);
+      Path disk = cluster.getDataDirectory(2);
+      Path obstacle = blockWritesOfTheVote(disk);
+
+      cluster.start(2);
+
+      waitForProblem(cluster, 2, "cannot use the Raft files");
+      IOUtils.rm(obstacle);
+      waitForEqualLogs(cluster, 0);
+      assertThat(disk).isDirectoryNotContaining("glob:**/raft-corrupt-*");
+    }
+  }
+
+  @Test
+  void survivorsElectALeaderAfterTheyCouldNotStoreTheirVotes() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      waitForEqualLogs(cluster, 0);
+      int leader = cluster.findLeader();
+      int first = (leader + 1) % 3;
+      int second = (leader + 2) % 3;
+      Path firstObstacle = blockWritesOfTheVote(cluster.getDataDirectory(first));
+      Path secondObstacle = blockWritesOfTheVote(cluster.getDataDirectory(second));
+
+      cluster.stop(leader);
+
+      waitForProblem(cluster, first, "cannot use the Raft files");
+      waitForProblem(cluster, second, "Raft");
+      IOUtils.rm(firstObstacle, secondObstacle);
+      assertCommits(cluster, first);
+    }
+  }
+
+  @Test
+  void clusterRestartsWithOneCorruptControllerIfTheOthersHaveItsEntries() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      waitForEqualLogs(cluster, 0);
+      cluster.stop(2);
+      assertCommits(cluster, 0);
+      cluster.stopAll();
+      Path segment = findFile(cluster.getDataDirectory(2), "log_inprogress_.*");
+      Files.write(segment, new byte[16], StandardOpenOption.WRITE);
+
+      cluster.startAll();
+
+      InProcessCluster.register(cluster.getNode(0), 0);
+      assertCommits(cluster, 0);
+    }
+  }
+
+  @Test
   void nodeThatRanThroughARollbackGetsNoLeaseOrDelta() throws Exception {
     try (var cluster = new InProcessCluster("home", directory, 1)) {
       MetadataNode dataNode = cluster.startDataNode(1);
@@ -380,6 +446,13 @@ class ControllerRepairTest {
       waitForEqualLogs(cluster, 0);
       assertThat(listFiles(cluster.getDataDirectory(2), ".*corrupt.*")).isEmpty();
     }
+  }
+
+  /** Returns a directory that keeps Ratis from writing {@code raft-meta}, and from starting. */
+  private static Path blockWritesOfTheVote(Path disk) throws IOException {
+    Path obstacle = findFile(disk, "raft-meta").resolveSibling("raft-meta.tmp");
+    Files.createDirectories(obstacle.resolve("occupied"));
+    return obstacle;
   }
 
   /** Delays the response to each probe that has a stop id by a second. */

@@ -2,11 +2,14 @@ package dev.convoy.protocol.controller.raft;
 
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.RaftBootMessage;
+import dev.convoy.model.proto.RaftEntryId;
 import dev.convoy.model.proto.RaftIdentity;
 import dev.convoy.model.proto.RaftStopRecord;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +24,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The answer of a peer with an empty disk does not count once this controller has seen a commit:
  * the two may have committed further entries, of which no disk has a trace if this one is old. A
- * peer that has lost only its Raft files counts, because its registration reveals lost metadata. So
- * does one that still has its disk from before the first commit, because it has lost nothing.
+ * peer that can name the last entry of its lost log counts as a log that ends there. So does one
+ * that still has its disk from before the first commit, because it has lost nothing.
  *
  * <p>A clean stop can replace the poll. The stopping controller names witnesses, so many that every
  * complete poll includes one. If all of them confirm that no boot has followed the stop that the
  * disk records, the controller has not taken part in Raft since, and the disk is current.
  */
 public final class VoteGuard {
+  private static final LogEntryId FIRST_ENTRY = new LogEntryId(1, 0);
+  private static final String TRUST_REQUEST =
+      "POST /_cluster/controllers/_trust_local_log?accept_data_loss=true";
+
   private final String nodeName;
   private final Set<String> polledPeers = new TreeSet<>();
   private final Set<String> peersWithData = new TreeSet<>();
@@ -41,6 +48,16 @@ public final class VoteGuard {
 
   private LogEntryId membersEntry = LogEntryId.NONE;
   private LogEntryId minLastEntry = LogEntryId.NONE;
+
+  /** The part of {@link #minLastEntry} that {@link #trustDisk} does not override. */
+  private LogEntryId baseEntry = LogEntryId.NONE;
+
+  /** The greatest entry that a peer has lost. */
+  private LogEntryId lostEntry = LogEntryId.NONE;
+
+  /** The last entries of the peers that have answered their latest probe. */
+  private final Map<String, LogEntryId> lastEntriesByPeer = new HashMap<>();
+
   private long highestTerm;
   private long localTerm;
   private boolean hasSeenCommit;
@@ -131,22 +148,26 @@ public final class VoteGuard {
   }
 
   public synchronized void recordPeer(String name, ControllerStatus status) {
+    LogEntryId lastEntry = LogEntryId.fromStatus(status);
+    lastEntriesByPeer.put(name, lastEntry);
     if (isPollComplete()) {
       return;
     }
-    LogEntryId lastEntry = LogEntryId.fromStatus(status);
     polledPeers.add(name);
     if (initialDiskIds.contains(status.getMember().getDiskId())) {
       peersWithData.add(name);
     }
     hasSeenLog |= !lastEntry.isEmptyLog();
-    if (!lastEntry.isEmptyLog() || !status.getMember().getIdentity().getClusterUuid().isEmpty()) {
+    if (!lastEntry.isEmptyLog() || status.getMember().hasLostEntry()) {
       peersWithData.add(name);
+    }
+    if (status.getMember().hasLostEntry()) {
+      lostEntry = max(lostEntry, LogEntryId.fromProto(status.getMember().getLostEntry()));
     }
     if (status.getMember().getStopConfirmed()) {
       confirmingPeers.add(name);
     }
-    requireEntry(lastEntry);
+    minLastEntry = max(minLastEntry, lastEntry);
     if (lastEntry.compareTo(membersEntry) > 0 && status.getMember().getMembersCount() > 0) {
       members = Set.copyOf(status.getMember().getMembersList());
       membersEntry = lastEntry;
@@ -154,27 +175,43 @@ public final class VoteGuard {
     highestTerm = Math.max(highestTerm, status.getRaftTerm());
   }
 
+  /** Call it if a probe of {@code name} has failed. */
+  public synchronized void recordSilentPeer(String name) {
+    lastEntriesByPeer.remove(name);
+  }
+
   /**
    * Call when joining a revival, which overrides the logs and terms that the poll has shown. A
    * candidate still needs {@code baseEntry}, the last entry of the log that was revived.
    */
   public synchronized void discardPeerLogs(LogEntryId baseEntry) {
+    this.baseEntry = baseEntry;
     minLastEntry = baseEntry;
+    lostEntry = LogEntryId.NONE;
     highestTerm = 0;
   }
 
   /** Call after discarding a corrupt log, so that controllers cannot found a new, empty cluster. */
   public synchronized void requireExistingLog() {
-    requireEntry(new LogEntryId(1, 0));
+    baseEntry = max(baseEntry, FIRST_ENTRY);
+    minLastEntry = max(minLastEntry, FIRST_ENTRY);
   }
 
-  /** Ends the poll on an operator's word. What the answers so far have shown still applies. */
+  /** Ends the poll on an operator's word. The logs of the peers that still answer apply. */
   public synchronized void trustDisk() {
     trustDisk(LogEntryId.NONE);
   }
 
   /** As {@link #trustDisk()}, for a running member whose log ends at {@code lastEntry}. */
   public synchronized void trustDisk(LogEntryId lastEntry) {
+    if (!minLastEntry.isEmptyLog()) {
+      requireExistingLog();
+    }
+    LogEntryId availableEntry = max(baseEntry, getBestPeerEntry());
+    if (availableEntry.compareTo(minLastEntry) < 0) {
+      minLastEntry = availableEntry;
+    }
+    lostEntry = LogEntryId.NONE;
     isDiskTrusted = true;
     trustedEntry = lastEntry;
     isTrustUsed = false;
@@ -259,22 +296,41 @@ public final class VoteGuard {
   public synchronized boolean maySupport(LogEntryId lastEntry, long term, boolean isPreVote) {
     // A lost disk may have held a vote in any term that a peer, or an earlier poll, has shown.
     return isPollComplete()
-        && lastEntry.compareTo(minLastEntry) >= 0
+        && !isLogBehind(lastEntry)
         && (isPreVote || term > Math.max(highestTerm, localTerm));
   }
 
   /** Returns whether the local log holds all that the poll has shown, as a clean stop requires. */
   public synchronized boolean isLogCurrent(long term, LogEntryId lastEntry) {
-    return isTermCurrent(term) && lastEntry.compareTo(minLastEntry) >= 0;
+    return isTermCurrent(term) && !isLogBehind(lastEntry);
+  }
+
+  /** Returns whether the poll has shown an entry after {@code lastEntry}. */
+  public synchronized boolean isLogBehind(LogEntryId lastEntry) {
+    return lastEntry.compareTo(getRequiredEntry()) < 0;
+  }
+
+  /** Returns why neither the local log nor an answering peer's can get this vote, or null. */
+  public synchronized @Nullable String describeMissingEntry(LogEntryId lastEntry) {
+    if (!isLogBehind(max(lastEntry, getBestPeerEntry()))) {
+      return null;
+    }
+    LogEntryId required = getRequiredEntry();
+    String advice =
+        required.equals(max(baseEntry, FIRST_ENTRY))
+            ? "or restore its Raft files"
+            : "or send " + TRUST_REQUEST + " to this controller";
+    return "no controller that answers has Raft entry %d of term %d; start one that has it, %s"
+        .formatted(required.index(), required.term(), advice);
   }
 
   /** Returns why a log that still ends at {@code lastEntry} has won no election, or null. */
   public synchronized @Nullable String describeRefusedVote(LogEntryId lastEntry) {
     return lastEntry.equals(unelectedEntry)
         ? "the controller does not count votes from empty Raft logs; start every controller, and"
-            + " if no leader is elected, send POST /_cluster/controllers/_trust_local_log?"
-            + "accept_data_loss=true to the one with the highest [last_log_term] and then"
-            + " [last_log_index]"
+            + " if no leader is elected, send "
+            + TRUST_REQUEST
+            + " to the one with the highest [last_log_term] and then [last_log_index]"
         : null;
   }
 
@@ -288,17 +344,25 @@ public final class VoteGuard {
     silentPeers.removeAll(getCountedPeers());
     String advice =
         isBlockedByEmptyDisks()
-            ? " from a disk that is not empty; restore that disk, or send POST /_cluster/controllers/"
-                + "_trust_local_log?accept_data_loss=true to this controller"
+            ? " from a disk that is not empty; restore that disk, or send "
+                + TRUST_REQUEST
+                + " to this controller"
             : "";
     return "the controller abstains until %d of the controllers %s have answered%s"
         .formatted(countMissingAnswers(getCountedPeers()), silentPeers, advice);
   }
 
-  private void requireEntry(LogEntryId entry) {
-    if (entry.compareTo(minLastEntry) > 0) {
-      minLastEntry = entry;
-    }
+  /** Only a controller with a log requires a lost entry, since an empty log's vote cannot count. */
+  private LogEntryId getRequiredEntry() {
+    return hasSeenCommit ? max(minLastEntry, lostEntry) : minLastEntry;
+  }
+
+  private LogEntryId getBestPeerEntry() {
+    return lastEntriesByPeer.values().stream().reduce(LogEntryId.NONE, VoteGuard::max);
+  }
+
+  private static LogEntryId max(LogEntryId first, LogEntryId second) {
+    return first.compareTo(second) >= 0 ? first : second;
   }
 
   private Set<String> getCountedPeers() {
@@ -327,6 +391,14 @@ public final class VoteGuard {
 
     public static LogEntryId fromStatus(ControllerStatus status) {
       return new LogEntryId(status.getLastLogTerm(), status.getLastLogIndex());
+    }
+
+    public static LogEntryId fromProto(RaftEntryId entry) {
+      return new LogEntryId(entry.getTerm(), entry.getIndex());
+    }
+
+    public RaftEntryId toProto() {
+      return RaftEntryId.newBuilder().setTerm(term).setIndex(index).build();
     }
 
     private boolean isEmptyLog() {

@@ -64,6 +64,64 @@ class VoteGuardTest {
   }
 
   @Test
+  void peerThatHasLostItsLogCountsOnlyWithItsLastEntry() {
+    var oldEntry = new LogEntryId(1, 5);
+    var lostEntry = new LogEntryId(1, 6);
+    var guard = new VoteGuard("a");
+    guard.recordLocalLog(IDENTITY, List.of("a", "b", "c"), 1, oldEntry, null);
+    guard.recordPeer("c", createAnswer(oldEntry).build());
+    ControllerStatus.Builder emptyLog = createAnswer(LogEntryId.NONE);
+
+    guard.recordPeer("b", emptyLog.build());
+    assertThat(guard.isBlockedByEmptyDisks()).isTrue();
+
+    emptyLog.getMemberBuilder().setLostEntry(lostEntry.toProto());
+    guard.recordPeer("b", emptyLog.build());
+    assertThat(guard.maySupport(lostEntry, 2, false)).isTrue();
+    assertThat(guard.maySupport(oldEntry, 2, false)).isFalse();
+    assertThat(guard.describeMissingEntry(oldEntry)).contains("entry 6", "_trust_local_log");
+
+    guard.trustDisk(oldEntry);
+    assertThat(guard.maySupport(oldEntry, 2, false)).isTrue();
+  }
+
+  @Test
+  void trustOverridesTheLogOfAPeerThatNoLongerAnswers() {
+    var localEntry = new LogEntryId(1, 4);
+    var guard = new VoteGuard("a");
+    guard.recordLocalLog(IDENTITY, List.of("a", "b", "c"), 1, localEntry, null);
+    guard.recordPeer("b", createAnswer(new LogEntryId(1, 5)).build());
+    guard.recordPeer("c", createAnswer(new LogEntryId(1, 6)).build());
+    assertThat(guard.describeMissingEntry(localEntry)).isNull();
+
+    guard.recordSilentPeer("c");
+    assertThat(guard.describeMissingEntry(localEntry)).contains("entry 6", "_trust_local_log");
+    assertThat(guard.maySupport(new LogEntryId(1, 5), 2, false)).isFalse();
+
+    guard.trustDisk(localEntry);
+    assertThat(guard.maySupport(new LogEntryId(1, 5), 2, false)).isTrue();
+    assertThat(guard.maySupport(localEntry, 2, false)).isFalse();
+  }
+
+  @Test
+  void trustDoesNotLetEmptyLogsReplaceThatOfASilentPeer() {
+    var guard = new VoteGuard("a");
+    guard.recordPeer("b", createAnswer(new LogEntryId(1, 5)).build());
+    guard.recordSilentPeer("b");
+
+    guard.trustDisk();
+
+    assertThat(guard.maySupport(LogEntryId.NONE, 2, false)).isFalse();
+  }
+
+  private static ControllerStatus.Builder createAnswer(LogEntryId lastEntry) {
+    return ControllerStatus.newBuilder()
+        .setLastLogTerm(lastEntry.term())
+        .setLastLogIndex(lastEntry.index())
+        .setMember(RaftMemberStatus.newBuilder().setIdentity(IDENTITY));
+  }
+
+  @Test
   void emptyLogVotesOnlyBeforeTheFirstCommitOrInARevival() {
     var guard = new VoteGuard("a");
     var lastEntry = new LogEntryId(1, 0);
@@ -175,10 +233,10 @@ class VoteGuardTest {
   }
 
   @Test
-  void emptyLogCountsBeforeTheFirstCommitOrIfItsDataDirectoryRemains() {
+  void emptyLogCountsOnlyBeforeTheFirstCommit() {
     RaftIdentity unknown = RaftIdentity.getDefaultInstance();
     assertThat(pollPeerWithEmptyLog(unknown, unknown).isPollComplete()).isTrue();
-    assertThat(pollPeerWithEmptyLog(IDENTITY, IDENTITY).isPollComplete()).isTrue();
+    assertThat(pollPeerWithEmptyLog(IDENTITY, IDENTITY).isPollComplete()).isFalse();
   }
 
   @Test

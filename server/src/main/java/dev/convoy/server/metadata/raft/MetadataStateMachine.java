@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CommandReceipt;
 import dev.convoy.model.proto.CommandResult;
@@ -11,14 +12,15 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataEntry;
 import dev.convoy.server.metadata.client.MessageParts;
 import dev.convoy.server.metadata.client.MetadataCodec;
+import dev.convoy.server.metadata.raft.RaftSnapshots.Snapshot;
 import dev.convoy.storage.DurableFiles;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -54,12 +56,15 @@ final class MetadataStateMachine extends BaseStateMachine {
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final StateHistory history;
+  private final RaftSnapshots snapshots;
+  private final DataApi fileSync;
   private final MessageParts parts = new MessageParts();
-  private final CheckedConsumer<List<String>, IOException> membersWriter;
+  private final CheckedConsumer<Set<String>, IOException> membersWriter;
   private final CheckedConsumer<ClusterInfo, IOException> clusterWriter;
   private final LinkedHashMap<String, CommandReceipt> receipts = new LinkedHashMap<>();
 
   private volatile boolean logFailed;
+  private volatile @Nullable CorruptDataException corruption;
   private volatile long lastChangeTerm;
   private volatile Runnable leaderReadyListener = () -> {};
 
@@ -69,11 +74,15 @@ final class MetadataStateMachine extends BaseStateMachine {
    */
   MetadataStateMachine(
       StateHistory history,
-      CheckedConsumer<List<String>, IOException> membersWriter,
+      RaftSnapshots snapshots,
+      DataApi fileSync,
+      CheckedConsumer<Set<String>, IOException> membersWriter,
       CheckedConsumer<ClusterInfo, IOException> clusterWriter) {
     this.clusterWriter = clusterWriter;
     this.membersWriter = membersWriter;
     this.history = history;
+    this.snapshots = snapshots;
+    this.fileSync = fileSync;
   }
 
   @Nullable CommandResult findResult(String commandId) {
@@ -101,11 +110,7 @@ final class MetadataStateMachine extends BaseStateMachine {
   public void notifyConfigurationChanged(
       long term, long index, RaftConfigurationProto configuration) {
     try {
-      membersWriter.accept(
-          Stream.concat(
-                  configuration.getPeersList().stream(), configuration.getOldPeersList().stream())
-              .map(peer -> peer.getId().toStringUtf8())
-              .toList());
+      membersWriter.accept(RaftRecovery.listMembers(configuration));
     } catch (IOException failure) {
       // The supervisor restarts Raft. An exception here would keep a concurrent close from ending.
       LOGGER.error("cannot store the Raft members: {}", failure.toString());
@@ -122,6 +127,16 @@ final class MetadataStateMachine extends BaseStateMachine {
 
   boolean hasLogFailed() {
     return logFailed;
+  }
+
+  /** Returns the evidence that the loaded snapshot lacks committed changes, or null. */
+  @Nullable CorruptDataException findCorruption() {
+    return corruption;
+  }
+
+  @Override
+  public DataApi data() {
+    return fileSync;
   }
 
   @Override
@@ -142,8 +157,14 @@ final class MetadataStateMachine extends BaseStateMachine {
     getLifeCycle().startAndTransition(this::loadSnapshot);
   }
 
+  /** Ratis calls it between receiving a snapshot and replacing the local files by it. */
   @Override
   public void pause() {
+    try {
+      snapshots.syncReceivedFiles();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -158,6 +179,9 @@ final class MetadataStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logEntry = transaction.getLogEntry();
     MetadataEntry entry = decodeEntry(logEntry);
+    if (entry.getRaftTerm() == logEntry.getTerm()) {
+      checkBaseVersion(entry.getDelta(), logEntry.getIndex());
+    }
     boolean isCurrent =
         entry.getRaftTerm() == logEntry.getTerm()
             && (!entry.hasDelta()
@@ -210,19 +234,34 @@ final class MetadataStateMachine extends BaseStateMachine {
   }
 
   private void loadSnapshot() throws IOException {
-    SingleFileSnapshotInfo info = storage.loadLatestSnapshot();
-    if (info != null) {
-      MetadataEntry snapshot =
-          MetadataCodec.decompress(
-                  ByteString.copyFrom(Files.readAllBytes(info.getFile().getPath())),
-                  MetadataEntry.newBuilder())
-              .build();
-      writeCluster(snapshot.getDelta());
-      parts.setPendingParts(snapshot.getPendingPartsList());
-      addReceipts(snapshot);
-      history.reset(ClusterState.EMPTY.apply(snapshot.getDelta()), snapshot.getVersionTag());
-      lastChangeTerm = snapshot.getRaftTerm();
-      setLastAppliedTermIndex(info.getTermIndex());
+    Snapshot latest = snapshots.readLatest();
+    if (latest == null) {
+      return;
+    }
+    MetadataEntry snapshot =
+        MetadataCodec.decompress(ByteString.copyFrom(latest.content()), MetadataEntry.newBuilder())
+            .build();
+    writeCluster(snapshot.getDelta());
+    parts.setPendingParts(snapshot.getPendingPartsList());
+    addReceipts(snapshot);
+    history.reset(ClusterState.EMPTY.apply(snapshot.getDelta()), snapshot.getVersionTag());
+    lastChangeTerm = snapshot.getRaftTerm();
+    TermIndex applied = TermIndex.valueOf(latest.lastEntry().term(), latest.lastEntry().index());
+    setLastAppliedTermIndex(applied);
+    // Ratis resumes after the snapshot that the storage names.
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(new FileInfo(latest.path(), latest.digest()), applied));
+  }
+
+  /** A leader bases each delta on entries that it has applied, so none can be missing here. */
+  private void checkBaseVersion(MetadataDelta delta, long index) {
+    long version = history.getState().version();
+    if (delta.getBaseVersion() > version && !logFailed) {
+      corruption =
+          new CorruptDataException(
+              "Raft entry %d changes metadata version %d, but the Raft files lead to version %d"
+                  .formatted(index, delta.getBaseVersion(), version));
+      logFailed = true;
     }
   }
 

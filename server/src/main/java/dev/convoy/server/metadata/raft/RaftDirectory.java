@@ -1,6 +1,7 @@
 package dev.convoy.server.metadata.raft;
 
 import com.google.protobuf.Parser;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.model.proto.ClusterInfo;
@@ -10,8 +11,10 @@ import dev.convoy.model.proto.RaftMembersRecord;
 import dev.convoy.model.proto.RaftRevival;
 import dev.convoy.model.proto.RaftStopRecord;
 import dev.convoy.protocol.controller.leadership.Boots;
+import dev.convoy.protocol.controller.raft.VoteGuard.LogEntryId;
 import dev.convoy.server.config.ConfigException;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.metadata.raft.RaftFileAccess.UnreadableFileException;
 import dev.convoy.storage.BirthMarker;
 import dev.convoy.storage.DurableFiles;
 import dev.convoy.storage.RecordFile;
@@ -33,6 +36,8 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.jspecify.annotations.Nullable;
 
 /** A controller's Raft files, locked against a second process. Thread-safe. */
@@ -54,6 +59,7 @@ final class RaftDirectory implements Closeable {
   private static final int START_SPACE_BYTES = 5 << 20;
 
   private final String clusterName;
+  private final String nodeName;
   private final Path dataDirectory;
   private final Path root;
   private final RaftGroupInfo configuredGroup;
@@ -63,6 +69,7 @@ final class RaftDirectory implements Closeable {
   private volatile RaftMembersRecord record;
 
   private volatile long diskId;
+  private volatile @Nullable LogEntryId lostEntry;
   private volatile List<Long> observedInitialDiskIds = List.of();
 
   /** {@code diskClusterUuid} applies while the Raft files name no cluster. It may be empty. */
@@ -70,6 +77,7 @@ final class RaftDirectory implements Closeable {
       throws IOException {
     record = createEmptyRecord(config.clusterName(), diskClusterUuid);
     clusterName = config.clusterName();
+    nodeName = config.nodeName();
     dataDirectory = config.dataDir();
     root = dataDirectory.resolve("raft");
     configuredGroup =
@@ -115,15 +123,60 @@ final class RaftDirectory implements Closeable {
     return groupDirectory.isPresent() ? configuredGroup : null;
   }
 
-  /** Prepares the files of {@code group} for Ratis. */
-  void prepareGroup(RaftGroupInfo group) throws IOException {
+  /** Only reads. Throws a {@link CorruptDataException} if the group's files are damaged. */
+  RaftRecovery checkFiles(UUID groupUuid) throws IOException {
+    return new RaftRecovery(
+        getGroupDirectory(groupUuid), RaftSyncMarker.readEntry(getMarkerFile()));
+  }
+
+  /** Prepares the checked files of {@code group} for Ratis. The caller closes the result. */
+  RaftFileSync prepareGroup(RaftGroupInfo group, RaftRecovery recovery) throws IOException {
     Path current = getGroupDirectory(group.uuid()).resolve("current");
-    RaftFileCheck.checkFiles(getGroupDirectory(group.uuid()));
+    recordLostEntry(recovery.findLostEntry());
+    // Without the members file, a group's directory would pass for one of the first release.
     writeMembers(group.uuid(), group.members());
-    deletePartialSnapshots(group.uuid());
+    recovery.repairFiles();
     // Ratis's own member lists have no checksum, and a full disk leaves the second one empty.
     Files.deleteIfExists(current.resolve("raft-meta.conf"));
     Files.deleteIfExists(current.resolve("raft-meta.bootstrap"));
+    if (recovery.hasTermFile() && !group.members().contains(nodeName)) {
+      // Ratis takes no group that lacks this server, and votes only for members that it knows.
+      Files.write(current.resolve("raft-meta.bootstrap"), encodeMembers(group.members()));
+    }
+    var marker = new RaftSyncMarker(getMarkerFile());
+    try {
+      marker.writeEntry(recovery.getLastEntry());
+      DurableFiles.syncDirectory(root);
+    } catch (IOException failure) {
+      IOUtils.closeWhileHandlingException(marker);
+      throw failure;
+    }
+    return new RaftFileSync(getGroupDirectory(group.uuid()), marker);
+  }
+
+  RaftSnapshots getSnapshots(UUID groupUuid) {
+    return new RaftSnapshots(getGroupDirectory(groupUuid));
+  }
+
+  /**
+   * Returns the last entry that was synced before this process found the log damaged or cut short,
+   * {@link LogEntryId#NONE} if it has abandoned the log, or null if it knows of neither.
+   */
+  @Nullable LogEntryId findLostEntry() {
+    return lostEntry;
+  }
+
+  /** Forgets the {@link #findLostEntry lost entry} once the log has reached it. */
+  void recordLastEntry(LogEntryId lastEntry) {
+    LogEntryId lost = lostEntry;
+    if (lost != null && lastEntry.index() >= 0 && lastEntry.compareTo(lost) >= 0) {
+      lostEntry = null;
+    }
+  }
+
+  /** Returns whether the last applied configuration lists this controller. */
+  boolean isCommittedMember() {
+    return record.getMembersList().contains(nodeName);
   }
 
   /** Stores the members that apply once a snapshot has replaced the entries that name them. */
@@ -205,16 +258,6 @@ final class RaftDirectory implements Closeable {
     DurableFiles.syncDirectory(root);
   }
 
-  /** Throws if the latest snapshot of {@code groupUuid} is damaged. */
-  void checkSnapshot(UUID groupUuid) throws IOException {
-    RaftFileCheck.checkSnapshot(getGroupDirectory(groupUuid));
-  }
-
-  /** Deletes the received parts of snapshots, which Ratis keeps after a failed installation. */
-  void deletePartialSnapshots(UUID groupUuid) throws IOException {
-    IOUtils.rm(getGroupDirectory(groupUuid).resolve("tmp"));
-  }
-
   void writeStopRecord(RaftStopRecord stop) throws IOException {
     getStopFile().write(stop.toByteArray());
   }
@@ -240,11 +283,17 @@ final class RaftDirectory implements Closeable {
 
   /** Moves unreadable files aside and returns their new location. */
   Path quarantineFiles() throws IOException {
+    try {
+      recordLostEntry(RaftSyncMarker.readEntry(getMarkerFile()));
+    } catch (UnreadableFileException _) {
+      // The end of the log stays unknown, as after the loss of the marker.
+    }
     return moveFilesAside(QUARANTINE_PREFIX);
   }
 
   /** Moves the files of a history that the others have left aside, and returns their location. */
   Path abandonFiles() throws IOException {
+    lostEntry = LogEntryId.NONE;
     return moveFilesAside(ABANDONED_PREFIX);
   }
 
@@ -276,7 +325,9 @@ final class RaftDirectory implements Closeable {
         Files.move(entry, target.resolve(root.relativize(entry)));
       }
     }
-    DurableFiles.syncDirectory(root);
+    for (Path changed : List.of(target, dataDirectory, root)) {
+      DurableFiles.syncDirectory(changed);
+    }
     record = createEmptyRecord(clusterName, getIdentity().getClusterUuid());
     diskId = 0;
     return target;
@@ -296,6 +347,27 @@ final class RaftDirectory implements Closeable {
         .setClusterName(clusterName)
         .setIdentity(RaftIdentity.newBuilder().setClusterUuid(clusterUuid))
         .build();
+  }
+
+  private void recordLostEntry(@Nullable LogEntryId entry) {
+    LogEntryId previous = lostEntry;
+    if (entry != null && (previous == null || entry.compareTo(previous) > 0)) {
+      lostEntry = entry;
+    }
+  }
+
+  private static byte[] encodeMembers(Set<String> members) {
+    return RaftConfigurationProto.newBuilder()
+        .addAllPeers(
+            members.stream()
+                .map(name -> RaftPeer.newBuilder().setId(name).build().getRaftPeerProto())
+                .toList())
+        .build()
+        .toByteArray();
+  }
+
+  Path getMarkerFile() {
+    return root.resolve("synced");
   }
 
   private RecordFile getMembersFile(VersionRange versions) {

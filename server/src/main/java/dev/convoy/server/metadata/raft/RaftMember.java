@@ -31,10 +31,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
@@ -57,7 +60,6 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
@@ -96,6 +98,9 @@ public final class RaftMember implements Closeable {
 
   private final RaftRpc rpc;
   private final RaftDirectory directory;
+  private final RaftSnapshots snapshots;
+  private final RaftFileSync fileSync;
+  private final RaftElections elections;
   private final Set<String> initialMembers;
 
   private final RaftServer server;
@@ -109,11 +114,12 @@ public final class RaftMember implements Closeable {
   private volatile @Nullable LogEntryId lastEntryAtClose;
   private long nextSnapshotCheckNanos = System.nanoTime();
 
-  /** Starts the server on the files of {@code group}, which need not exist yet. */
+  /** Starts the server on the files of {@code group}, which {@code recovery} has checked. */
   RaftMember(
       String nodeName,
       RaftDirectory directory,
       RaftGroupInfo group,
+      RaftRecovery recovery,
       RaftRpc rpc,
       VoteGuard voteGuard,
       StateHistory history)
@@ -122,44 +128,40 @@ public final class RaftMember implements Closeable {
     this.directory = directory;
     this.voteGuard = voteGuard;
     groupId = RaftGroupId.valueOf(group.uuid());
-    directory.prepareGroup(group);
+    snapshots = directory.getSnapshots(group.uuid());
     history.reset(ClusterState.EMPTY, 0);
     var parameters = new Parameters();
     parameters.put(TransportRpcType.FACTORY_PARAMETER, rpc, ServerFactory.class);
     initialMembers = group.members();
     // Ratis requires an empty group of a server that waits to be added.
     List<RaftPeer> peers = initialMembers.contains(nodeName) ? toPeers(initialMembers) : List.of();
-    server =
-        RaftServer.newBuilder()
-            .setServerId(RaftPeerId.valueOf(nodeName))
-            .setGroup(RaftGroup.valueOf(groupId, peers))
-            .setStateMachineRegistry(
-                _ ->
-                    new MetadataStateMachine(
-                        history,
-                        members -> directory.writeMembers(group.uuid(), members),
-                        directory::writeCluster))
-            .setProperties(createProperties(directory.getRoot(), group.members().size()))
-            .setParameters(parameters)
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .build();
+    fileSync = directory.prepareGroup(group, recovery);
+    stateMachine =
+        new MetadataStateMachine(
+            history,
+            snapshots,
+            fileSync,
+            members -> directory.writeMembers(group.uuid(), members),
+            directory::writeCluster);
+    RaftServer created = null;
     try {
-      server.start();
+      created =
+          RaftServer.newBuilder()
+              .setServerId(RaftPeerId.valueOf(nodeName))
+              .setGroup(RaftGroup.valueOf(groupId, peers))
+              .setStateMachine(stateMachine)
+              .setProperties(createProperties(directory.getRoot(), group.members().size()))
+              .setParameters(parameters)
+              .setOption(RaftStorage.StartupOption.RECOVER)
+              .build();
+      created.start();
+      division = created.getDivision(groupId);
     } catch (IOException | RuntimeException failure) {
-      server.close();
+      IOUtils.closeWhileHandlingException(created, fileSync);
       throw failure;
     }
-    division = server.getDivision(groupId);
-    stateMachine = (MetadataStateMachine) division.getStateMachine();
-    // Ratis keeps such a segment open, and then refuses every entry because of the gap.
-    TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
-    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-    if (logEnd != null && snapshot != null && logEnd.getIndex() < snapshot.getIndex()) {
-      server.close();
-      throw new CorruptDataException(
-          "the Raft log ends at index %d, before its snapshot at %d"
-              .formatted(logEnd.getIndex(), snapshot.getIndex()));
-    }
+    server = created;
+    elections = new RaftElections(server, division, fileSync);
   }
 
   /** Returns whether the metadata has no change since the latest revival, and so lacks its boot. */
@@ -167,8 +169,21 @@ public final class RaftMember implements Closeable {
     return stateMachine.getLastChangeTerm() < directory.getIdentity().getRevival().getTerm();
   }
 
-  void deletePartialSnapshots() throws IOException {
-    directory.deletePartialSnapshots(getGroupUuid());
+  RaftElections getElections() {
+    return elections;
+  }
+
+  /** Returns once an installed snapshot and the names of the log's files are durable. */
+  InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      snapshots.deleteReceivedFiles();
+    }
+    InstallSnapshotReplyProto reply = server.installSnapshot(request);
+    if (request.getSnapshotChunk().getDone()) {
+      fileSync.syncDirectories();
+    }
+    return reply;
   }
 
   /** Writes a new snapshot if the latest fails its digest. Reads it at most every few seconds. */
@@ -178,7 +193,7 @@ public final class RaftMember implements Closeable {
     }
     nextSnapshotCheckNanos = System.nanoTime() + SNAPSHOT_CHECK_INTERVAL.toNanos();
     try {
-      directory.checkSnapshot(getGroupUuid());
+      snapshots.readLatest();
     } catch (IOException | CorruptDataException damage) {
       LOGGER.error("replacing the Raft snapshot: {}", damage.toString());
       server.snapshotManagement(
@@ -194,7 +209,17 @@ public final class RaftMember implements Closeable {
 
   /** Ratis stops by itself after a disk error. */
   boolean isRunning() {
-    return division.getInfo().isAlive() && !stateMachine.hasLogFailed();
+    return division.getInfo().isAlive() && !stateMachine.hasLogFailed() && !elections.hasFailed();
+  }
+
+  /** Returns the evidence of damaged files that has stopped this member, or null. */
+  @Nullable CorruptDataException findCorruption() {
+    return stateMachine.findCorruption();
+  }
+
+  /** Returns how far the files must reach after {@link #close}, unless they were replaced. */
+  StoredPosition getStoredPosition() throws IOException {
+    return new StoredPosition(elections.getStoredTerm(), division.getRaftLog().getFlushIndex());
   }
 
   public CompletableFuture<byte[]> handleRequest(byte[] payload) {
@@ -439,7 +464,7 @@ public final class RaftMember implements Closeable {
   /** Starts an election at once, as if {@code deadLeader} had transferred its leadership here. */
   void replaceLeader(String deadLeader) throws IOException {
     LogEntryId lastEntry = getLastEntry();
-    server.startLeaderElection(
+    elections.startElection(
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(
                 RaftRpcRequestProto.newBuilder()
@@ -453,9 +478,10 @@ public final class RaftMember implements Closeable {
   @Override
   public void close() throws IOException {
     // An entry can still commit after the wait. Only the end of the process stops Ratis then.
-    try (var _ =
-        new CloseWatchdog(
-            server, CLOSE_TIMEOUT, timeout -> FailStop.haltNode("closing Raft", timeout))) {
+    try (fileSync;
+        var _ =
+            new CloseWatchdog(
+                server, CLOSE_TIMEOUT, timeout -> FailStop.haltNode("closing Raft", timeout))) {
       waitUntilCommitsAreApplied();
       if (isRunning()) {
         lastEntryAtClose = getLastEntry();
@@ -492,7 +518,9 @@ public final class RaftMember implements Closeable {
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
-    // Persisting the commit index would cost a second fsync per entry.
+    // See RaftFileSync.
+    RaftServerConfigKeys.Log.StateMachineData.setSync(properties, false);
+    // Persisting the commit index would cost a further write of the log per entry.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     // The largest entry mirrors a whole catalog.
@@ -512,4 +540,7 @@ public final class RaftMember implements Closeable {
   private static List<RaftPeer> toPeers(Set<String> names) {
     return names.stream().sorted().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
   }
+
+  /** The term in {@code raft-meta}, and the index of the last synced entry. */
+  record StoredPosition(long term, long index) {}
 }

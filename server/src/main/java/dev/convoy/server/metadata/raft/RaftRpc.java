@@ -55,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  * RaftTrailer}. A reply has no kind byte.
  */
 public final class RaftRpc implements RaftServerRpc, ServerFactory {
-  private static final int REQUEST_VOTE = 1;
+  static final int REQUEST_VOTE = 1;
   static final int APPEND_ENTRIES = 2;
   static final int INSTALL_SNAPSHOT = 3;
   private static final int START_ELECTION = 4;
@@ -117,6 +117,9 @@ public final class RaftRpc implements RaftServerRpc, ServerFactory {
     RaftRpcRequestProto header = request.getServerRequest();
     peerGuard.beginRevivalIfElected(getCandidateEntry(request).term());
     checkCandidate(request);
+    if (!request.getPreVote()) {
+      getMember().getElections().syncTerm(request.getCandidateTerm());
+    }
     // A removed controller keeps running, so that it can be added again.
     RequestVoteReplyProto.Builder reply =
         RequestVoteReplyProto.parseFrom(sendRequest(REQUEST_VOTE, header, request)).toBuilder()
@@ -239,14 +242,16 @@ public final class RaftRpc implements RaftServerRpc, ServerFactory {
                       request.getCandidateTerm(),
                       getMember().getLastEntry()));
               checkCandidate(request);
-              yield target.requestVote(request);
+              yield getMember().getElections().handleVoteRequest(request);
             }
             case APPEND_ENTRIES -> {
               AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(input);
               abandonRevivalIfSuperseded(request, request.getLeaderTerm());
               checkPeer(request);
               checkLeader(request.getLeaderTerm());
-              yield target.appendEntries(request);
+              AppendEntriesReplyProto answer = target.appendEntries(request);
+              getMember().getElections().syncTerm(request.getLeaderTerm());
+              yield answer;
             }
             case INSTALL_SNAPSHOT -> {
               InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(input);
@@ -259,7 +264,7 @@ public final class RaftRpc implements RaftServerRpc, ServerFactory {
               StartLeaderElectionRequestProto request =
                   StartLeaderElectionRequestProto.parseFrom(input);
               checkPeer(request);
-              yield target.startLeaderElection(request);
+              yield getMember().getElections().startElection(request);
             }
             default -> throw new IOException("unknown Raft message kind " + kind);
           };
@@ -279,10 +284,9 @@ public final class RaftRpc implements RaftServerRpc, ServerFactory {
     snapshotLock.lock();
     try {
       checkRunning(target);
-      if (request.getSnapshotChunk().getRequestIndex() == 0) {
-        getMember().deletePartialSnapshots();
-      }
-      return target.installSnapshot(request);
+      InstallSnapshotReplyProto reply = getMember().installSnapshot(request);
+      getMember().getElections().syncTerm(request.getLeaderTerm());
+      return reply;
     } finally {
       snapshotLock.unlock();
     }

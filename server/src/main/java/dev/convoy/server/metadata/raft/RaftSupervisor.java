@@ -1,5 +1,6 @@
 package dev.convoy.server.metadata.raft;
 
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
@@ -17,6 +18,8 @@ import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.metadata.client.Async;
 import dev.convoy.server.metadata.client.ControllerDirectory;
 import dev.convoy.server.metadata.raft.RaftDirectory.RaftGroupInfo;
+import dev.convoy.server.metadata.raft.RaftFileAccess.UnreadableFileException;
+import dev.convoy.server.metadata.raft.RaftMember.StoredPosition;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.storage.BirthMarker;
 import dev.convoy.transport.Transport;
@@ -46,12 +49,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A controller without Raft files first learns its group from the others. After a disk error the
  * member boots again inside the running process, so the node keeps serving its shards. Files are
- * moved aside only if the disk takes writes and their format is known, since only then does a
- * failed start show corruption.
+ * moved aside only on evidence of damage. After any other failure, the start is repeated.
  */
 public final class RaftSupervisor implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
   private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A file that cannot be read for this long counts as damaged. */
+  private static final long MAX_READ_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final long MAX_UNREPORTED_ELECTION_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final Duration STOP_ANNOUNCEMENT_TIMEOUT = Duration.ofMillis(500);
   private static final Duration STOP_WITNESS_TIMEOUT = Duration.ofMillis(2500);
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -69,6 +76,10 @@ public final class RaftSupervisor implements Closeable {
   private volatile @Nullable RaftMember member;
   private volatile @Nullable String startFailure;
   private long nextStartNanos = System.nanoTime();
+  private @Nullable Long firstReadFailureNanos;
+
+  /** When the member last knew a leader, abstained, or did not run. */
+  private volatile long electionStartNanos = System.nanoTime();
 
   /** Throws if the Raft files cannot be used and no retry would change that. */
   public RaftSupervisor(
@@ -127,9 +138,19 @@ public final class RaftSupervisor implements Closeable {
           + current.getMembers();
     }
     VoteGuard guard = current.getVoteGuard();
-    return guard.isPollComplete()
-        ? guard.describeRefusedVote(current.getLastEntry())
-        : guard.describeAbstention();
+    if (!guard.isPollComplete()) {
+      return guard.describeAbstention();
+    }
+    LogEntryId lastEntry = current.getLastEntry();
+    String problem = guard.describeRefusedVote(lastEntry);
+    if (problem != null || !current.getLeaderName().isEmpty()) {
+      return problem;
+    }
+    problem = guard.describeMissingEntry(lastEntry);
+    return problem == null && System.nanoTime() - electionStartNanos > MAX_UNREPORTED_ELECTION_NANOS
+        ? "no Raft leader is elected; that needs a majority of the controllers %s without another [problem]"
+            .formatted(current.getMembers())
+        : problem;
   }
 
   /** Returns a problem if this only member is also a member of another cluster, or null. */
@@ -164,11 +185,17 @@ public final class RaftSupervisor implements Closeable {
             .setIdentity(directory.getIdentity())
             .setDiskId(directory.getDiskId())
             .setProblem(Objects.requireNonNullElse(findProblem(), ""));
+    LogEntryId lostEntry = directory.findLostEntry();
+    if (lostEntry != null) {
+      description.setLostEntry(lostEntry.toProto());
+    }
     if (current != null) {
       status.setRaftTerm(current.getTerm());
+      Set<String> members = current.getMembers();
       description
+          .setIsMembershipUncommitted(members.contains(nodeName) && !directory.isCommittedMember())
           .setGroupUuid(current.getGroupUuid().toString())
-          .addAllMembers(current.getMembers())
+          .addAllMembers(members)
           .setIsLeader(current.getLeaderTerm() != 0);
     }
     return status;
@@ -194,12 +221,12 @@ public final class RaftSupervisor implements Closeable {
   /** Polls the other controllers, and starts the member if it does not run. May block on disk. */
   public synchronized void tick() {
     RaftMember current = member;
+    if (current != null) {
+      current.getElections().checkElectionThread(System.nanoTime());
+    }
     try {
       if (current != null && !current.isRunning()) {
-        member = null;
-        boot = new Boot(nodeName, directory);
-        recordStartFailure("Raft stopped after the error in the node's log");
-        current.close();
+        closeFailedMember(current);
       } else if (current != null && isAbandoned(current)) {
         member = null;
         current.close();
@@ -215,10 +242,21 @@ public final class RaftSupervisor implements Closeable {
       recordStartFailure(String.valueOf(failure.getMessage()));
     }
 
+    current = findMember();
+    boolean isElecting =
+        current != null && boot.voteGuard.isPollComplete() && current.getLeaderName().isEmpty();
+    if (!isElecting) {
+      electionStartNanos = System.nanoTime();
+    }
+    if (current != null && directory.findLostEntry() != null) {
+      directory.recordLastEntry(current.getLastEntry());
+    }
     // Before the files are read, an answer could not be compared with their identity.
-    if (member == null
+    if (current == null
         ? boot.isDirectoryEmpty || boot.isAwaitingPeers
-        : !boot.voteGuard.isPollComplete() || isOnlyMember()) {
+        : !boot.voteGuard.isPollComplete()
+            || isOnlyMember()
+            || (isElecting && boot.voteGuard.isLogBehind(current.getLastEntry()))) {
       pollControllers(boot);
     }
   }
@@ -254,42 +292,85 @@ public final class RaftSupervisor implements Closeable {
     }
   }
 
+  /**
+   * The boot continues if its poll was complete, since the process has seen all that its disk has
+   * taken. An operator's word does not outlast the member.
+   */
+  private void closeFailedMember(RaftMember failed) throws IOException {
+    Boot previous = boot;
+    member = null;
+    boot = new Boot(nodeName, directory);
+    CorruptDataException corruption = failed.findCorruption();
+    recordStartFailure(
+        corruption == null
+            ? "Raft stopped after the error in the node's log"
+            : String.valueOf(corruption.getMessage()));
+    failed.close();
+    if (corruption != null && controllers.getAddresses().size() > 1) {
+      quarantineFiles(corruption);
+    } else if (previous.voteGuard.isPollComplete() && !previous.voteGuard.isDiskTrusted()) {
+      previous.storedPosition = failed.getStoredPosition();
+      boot = previous;
+    }
+  }
+
   private void startIfWritable() throws IOException {
     boolean hasNoFiles = boot.isDirectoryEmpty;
     boolean hasOnlyLog = boot.isAwaitingPeers || controllers.getAddresses().size() == 1;
     try {
       startMember();
+      firstReadFailureNanos = null;
     } catch (IOException | RuntimeException failure) {
-      boot = new Boot(nodeName, directory);
+      if (boot.storedPosition == null) {
+        boot = new Boot(nodeName, directory);
+      }
+      boolean isDamaged = recordDamage(failure);
       try {
         directory.checkWritable();
       } catch (IOException writeFailure) {
         recordStartFailure("cannot write to " + directory.getRoot() + ": " + writeFailure);
         return;
       }
-      if (hasNoFiles || hasOnlyLog || isIntact(failure)) {
-        throw new IOException(
-            "cannot use the Raft files in " + directory.getRoot() + ": " + failure, failure);
-      }
-      // Space may have been freed since the failure, so only a second one shows corruption.
-      try {
-        startMember();
-      } catch (IOException | RuntimeException secondFailure) {
-        boot = new Boot(nodeName, directory);
-        directory.checkWritable();
-        LOGGER.error(
-            "moved the Raft files to {}; copying the metadata from the other controllers",
-            directory.quarantineFiles(),
-            secondFailure);
+      String description =
+          "cannot use the Raft files in %s: %s"
+              .formatted(directory.getRoot(), listCauses(failure).toList().getLast());
+      if (hasNoFiles || hasOnlyLog || needsOperator(failure)) {
+        throw new IOException(description, failure);
+      } else if (isDamaged) {
+        quarantineFiles(failure);
+      } else {
+        recordStartFailure(description);
       }
     }
   }
 
+  /** Returns whether {@code failure}, together with the preceding ones, shows damaged files. */
+  private boolean recordDamage(Exception failure) {
+    if (listCauses(failure).noneMatch(UnreadableFileException.class::isInstance)) {
+      firstReadFailureNanos = null;
+      return listCauses(failure).anyMatch(CorruptDataException.class::isInstance);
+    }
+    long nowNanos = System.nanoTime();
+    firstReadFailureNanos = Objects.requireNonNullElse(firstReadFailureNanos, nowNanos);
+    return nowNanos - firstReadFailureNanos > MAX_READ_FAILURE_NANOS;
+  }
+
+  private void quarantineFiles(Exception evidence) throws IOException {
+    boot = new Boot(nodeName, directory);
+    LOGGER.error(
+        "moved the Raft files to {}; copying the metadata from the other controllers",
+        directory.quarantineFiles(),
+        evidence);
+  }
+
   private void startMember() throws IOException {
     RaftGroupInfo stored = directory.findGroup();
+    if (stored == null && boot.storedPosition != null) {
+      boot = new Boot(nodeName, directory);
+    }
     // The only member needs no votes, so its poll has to precede Ratis.
     if (stored != null && isOnlyMember(stored.members())) {
-      if (hasGroupGrown(stored.uuid())) {
+      if (hasGroupGrown(stored.uuid()) && !hasLoggedOtherMembers(stored)) {
         abandonFiles();
         return;
       }
@@ -308,9 +389,7 @@ public final class RaftSupervisor implements Closeable {
     if (stored == null && !clusterUuid.isEmpty()) {
       // A new group would create another cluster, in which this disk cannot register.
       if (controllers.getAddresses().size() == 1) {
-        throw new IOException(
-            "the files of the cluster with UUID [%s] are missing; restore them, or empty data_dir"
-                .formatted(clusterUuid));
+        throw new IOException(describeMissingFiles(clusterUuid));
       }
       boot.voteGuard.requireExistingLog();
     }
@@ -323,23 +402,64 @@ public final class RaftSupervisor implements Closeable {
       return;
     }
     directory.checkWritable();
+    RaftRecovery recovery = directory.checkFiles(group.uuid());
+    if (isOnlyMember(recovery.getMembers(group.members()))) {
+      checkOnlyLog(recovery);
+    }
+    if (!boot.isContinuedBy(recovery)) {
+      boot = new Boot(nodeName, directory);
+      return;
+    }
     if (directory.hasQuarantinedFiles()) {
       boot.voteGuard.requireExistingLog();
     }
     RaftStopRecord stop = directory.takeStopRecord();
     boot.peerGuard.loadProposedRevival();
     var rpc = new RaftRpc(transport, controllers, boot.voteGuard, boot.peerGuard, executors);
-    var started = new RaftMember(nodeName, directory, group, rpc, boot.voteGuard, history);
+    var started =
+        new RaftMember(nodeName, directory, group, recovery, rpc, boot.voteGuard, history);
     started.setLeaderReadyListener(leaderReadyListener);
-    boot.voteGuard.recordLocalLog(
-        directory.getIdentity(),
-        started.getMembers(),
-        started.getTerm(),
-        started.getLastEntry(),
-        stop);
+    if (boot.storedPosition == null) {
+      boot.voteGuard.recordLocalLog(
+          directory.getIdentity(),
+          started.getMembers(),
+          started.getTerm(),
+          started.getLastEntry(),
+          stop);
+    }
     rpc.attachMember(started);
     startFailure = null;
     member = started;
+  }
+
+  /** The members file follows the applied entries, so after a crash it can lag behind the log. */
+  private boolean hasLoggedOtherMembers(RaftGroupInfo group) throws IOException {
+    try {
+      return !isOnlyMember(directory.checkFiles(group.uuid()).getMembers(group.members()));
+    } catch (CorruptDataException _) {
+      return false;
+    }
+  }
+
+  /** No other controller holds the entries that the only member has lost. */
+  private void checkOnlyLog(RaftRecovery recovery) {
+    String clusterUuid = directory.getIdentity().getClusterUuid();
+    if (recovery.getLastEntry().index() < 0 && !clusterUuid.isEmpty()) {
+      throw new CorruptDataException(describeMissingFiles(clusterUuid));
+    }
+    LogEntryId lostEntry = recovery.findLostEntry();
+    // A backup of a running controller can have copied the marker after the log.
+    if (lostEntry != null && !hasCopiedFiles) {
+      throw new CorruptDataException(
+          "the Raft log ends at index %d, but was synced up to %d; restore it, or delete %s to accept the loss"
+              .formatted(
+                  recovery.getLastEntry().index(), lostEntry.index(), directory.getMarkerFile()));
+    }
+  }
+
+  private static String describeMissingFiles(String clusterUuid) {
+    return "the files of the cluster with UUID [%s] are missing; restore them, or empty data_dir"
+        .formatted(clusterUuid);
   }
 
   /** Returns the group to join or to found, or null while another controller may have one. */
@@ -362,13 +482,17 @@ public final class RaftSupervisor implements Closeable {
         : null;
   }
 
-  /** Returns whether a peer is a member of the group, in which this controller sees only itself. */
+  /**
+   * Returns whether a peer is a committed member of the group, in which this controller sees only
+   * itself. That commit needed this controller, so its disk is an old one.
+   */
   private boolean hasGroupGrown(UUID groupUuid) {
     return boot.statusesByPeer.entrySet().stream()
         .anyMatch(
             peer ->
                 peer.getValue().getMember().getGroupUuid().equals(groupUuid.toString())
                     && peer.getValue().getMember().getMembersList().contains(peer.getKey())
+                    && !peer.getValue().getMember().getIsMembershipUncommitted()
                     && peer.getValue().getLastLogIndex() >= 0
                     && !isOfOtherCluster(peer.getValue()));
   }
@@ -403,7 +527,9 @@ public final class RaftSupervisor implements Closeable {
         .forEach(
             (name, response) ->
                 Async.addCallbacks(
-                    response, status -> recordAnswer(current, name, status), _ -> {}));
+                    response,
+                    status -> recordAnswer(current, name, status),
+                    _ -> current.voteGuard.recordSilentPeer(name)));
   }
 
   /** An answer counts for the poll only as far as its log belongs to the local history. */
@@ -417,7 +543,8 @@ public final class RaftSupervisor implements Closeable {
     RaftMember raft = findMember();
     if (raft != null
         && status.getMember().getMembersList().equals(List.of(name))
-        && raft.getMembers().containsAll(List.of(name, nodeName))) {
+        && raft.getMembers().containsAll(List.of(name, nodeName))
+        && directory.isCommittedMember()) {
       // The peer's disk predates this member. The peer answers again once it has replaced it.
       return;
     }
@@ -425,8 +552,12 @@ public final class RaftSupervisor implements Closeable {
     if (relation == Relation.SAME) {
       current.voteGuard.recordPeer(name, status);
     } else if (relation == Relation.PEER_OUTDATED) {
-      current.voteGuard.recordPeer(
-          name, status.toBuilder().clearRaftTerm().clearLastLogTerm().setLastLogIndex(-1).build());
+      ControllerStatus.Builder outdated =
+          status.toBuilder().clearRaftTerm().clearLastLogTerm().setLastLogIndex(-1);
+      if (status.getLastLogIndex() >= 0) {
+        outdated.getMemberBuilder().setLostEntry(LogEntryId.NONE.toProto());
+      }
+      current.voteGuard.recordPeer(name, outdated.build());
     } else if (relation == Relation.LOCAL_OUTDATED && raft != null) {
       RaftRevival revival = status.getMember().getIdentity().getRevival();
       if (RaftIdentities.isPeerSuperseded(
@@ -502,9 +633,13 @@ public final class RaftSupervisor implements Closeable {
     nextStartNanos = System.nanoTime() + RESTART_DELAY_NANOS;
   }
 
-  /** Returns whether {@code failure} has a cause other than damaged files. */
-  private static boolean isIntact(Throwable failure) {
-    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+  private static Stream<Throwable> listCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
+  }
+
+  /** Returns whether {@code failure} is one that a repeated start does not end. */
+  private static boolean needsOperator(Throwable failure) {
+    return listCauses(failure)
         .anyMatch(
             cause ->
                 cause instanceof UnsupportedFormatException
@@ -523,9 +658,19 @@ public final class RaftSupervisor implements Closeable {
     volatile boolean isDirectoryEmpty;
     boolean isAwaitingPeers;
 
+    /** What the last member of this boot had stored when it failed. Null if none has. */
+    @Nullable StoredPosition storedPosition;
+
     Boot(String nodeName, RaftDirectory directory) {
       voteGuard = new VoteGuard(nodeName);
       peerGuard = new RaftPeerGuard(directory, voteGuard);
+    }
+
+    /** Returns false if the files lack something that a member of this boot has stored. */
+    boolean isContinuedBy(RaftRecovery files) {
+      return storedPosition == null
+          || (files.getTerm() >= storedPosition.term()
+              && files.getLastEntry().index() >= storedPosition.index());
     }
   }
 }

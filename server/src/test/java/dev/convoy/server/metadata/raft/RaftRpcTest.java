@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.convoy.protocol.controller.raft.VoteGuard;
+import dev.convoy.protocol.controller.raft.VoteGuard.LogEntryId;
 import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.metadata.client.ControllerDirectory;
@@ -16,6 +17,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -23,8 +25,12 @@ import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -87,6 +93,59 @@ class RaftRpcTest {
     }
   }
 
+  @Test
+  void markerFollowsTheLogBeforeEachAnswer(@TempDir Path root) throws Exception {
+    NodeConfig config = ConfigParser.parse("{cluster_name: home, node_name: a, data_dir: a}", root);
+    try (var executors = TestRuntime.createExecutors();
+        var directory = new RaftDirectory(config, "", Set.of("a", "b", "c"));
+        RaftMember member = startMember(config, directory, executors)) {
+      // The second request truncates the log, and the third one begins a segment.
+      for (LogEntryId last :
+          List.of(new LogEntryId(1, 3), new LogEntryId(2, 1), new LogEntryId(3, 2))) {
+        var request =
+            AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(createHeader(member))
+                .setLeaderTerm(last.term())
+                .setLeaderCommit(-1);
+        for (long index = 0; index <= last.index(); index++) {
+          request
+              .addEntriesBuilder()
+              .setTerm(Math.min(last.term(), index + 1))
+              .setIndex(index)
+              .getStateMachineLogEntryBuilder()
+              .setClientId(ClientId.randomId().toByteString());
+        }
+
+        member.handleRequest(encodeRequest(RaftRpc.APPEND_ENTRIES, request.build())).join();
+
+        assertThat(RaftSyncMarker.readEntry(directory.getMarkerFile())).isEqualTo(last);
+        assertThat(directory.checkFiles(member.getGroupUuid()).getLastEntry()).isEqualTo(last);
+      }
+    }
+  }
+
+  @Test
+  void memberThatIsBeingAddedVotesAfterARestart(@TempDir Path root) throws Exception {
+    NodeConfig config = ConfigParser.parse("{cluster_name: home, node_name: a, data_dir: a}", root);
+    try (var executors = TestRuntime.createExecutors();
+        var directory = new RaftDirectory(config, "", Set.of("b"))) {
+      startMember(config, directory, executors).close();
+      try (RaftMember member = startMember(config, directory, executors)) {
+        var request =
+            RequestVoteRequestProto.newBuilder()
+                .setServerRequest(createHeader(member))
+                .setCandidateTerm(2)
+                .setCandidateLastEntry(TermIndex.valueOf(1, 5).toProto());
+
+        byte[] reply =
+            member.handleRequest(encodeRequest(RaftRpc.REQUEST_VOTE, request.build())).join();
+
+        assertThat(RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess()).isTrue();
+        assertThat(directory.checkFiles(member.getGroupUuid()).getTerm()).isEqualTo(2);
+      }
+    }
+  }
+
   private static RaftMember startMember(
       NodeConfig config, RaftDirectory directory, NodeExecutors executors) throws IOException {
     var voteGuard = new VoteGuard(config.nodeName());
@@ -103,6 +162,7 @@ class RaftRpcTest {
             config.nodeName(),
             directory,
             directory.getConfiguredGroup(),
+            directory.checkFiles(directory.getConfiguredGroup().uuid()),
             rpc,
             voteGuard,
             new StateHistory());
