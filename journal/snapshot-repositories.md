@@ -34,6 +34,18 @@ that begin from one base list again after writing, and at least one withdraws.
 An aborted or failed creation becomes a removal of its own snapshot. That removes the state "failed, but perhaps committed". A removal is never
 abandoned for a transient error, because it may have deleted objects.
 
+### What `SUCCESS` means
+
+Release 0.4.0 called a snapshot `SUCCESS` once its own steps had succeeded. Model testers then got empty and unrestorable ones in three ways: a second resolver of names, shared objects that nobody
+looked at, and copies that health did not count. The rule is now that the snapshot has what a search of the expression reads, and could be restored when it ended.
+
+| Data | Check | Why not more, or less |
+|---|---|---|
+| Names | `TargetResolver`, also over a snapshot's own catalog | Refusing aliases and backing indices would have needed the same resolution |
+| The last commit of a deleted index | Every byte, before the copies go | It happens once per byte, and is the last chance of a repair |
+| Objects shared in a repository | Every manifest and size, and 1 GiB of content | Every byte would make each hourly snapshot read the whole repository |
+| Deleted copies without a store | Asked at each health request, listing and running restore | A recorded loss would outlive a disk's return |
+
 ### Repositories are not mirrored
 
 Clients name endpoints in each region's files, and a mirrored policy would have to choose a cluster after each failover. A user who wants snapshots to survive the loss of
@@ -98,16 +110,15 @@ Overlapping the reads and the writes was not tried.
 
 - The repository operations are not in the simulator, and have not run against Amazon S3. Virtual-hosted addressing is untested.
 - The two misses above. The root must fit one object of 64 MiB.
-- An independent tester's open findings are `undelete-2` to `undelete-4` in `bugs/`.
 - One node copies a whole snapshot. `ShardJobs` already divides a restore among nodes, and could do the same here.
-- A snapshot trusts the objects that it shares. `_cleanup` could list them, and make the next snapshot copy a damaged shard again.
-- A corrupt latest catalog blocks the listing of the repository. The roots have the indices, so a repair could rebuild it.
+- Above 1 GiB, a snapshot reads only a sample of the objects that it shares ([known-18](bugs/known-18-snapshot-shares-damaged-object.md)).
+- A deletion does not see another cluster's restore of the same snapshot.
 - `_erasure` names repositories, not the snapshots that hold a deleted document.
 - A successor cannot delete a lost cluster's snapshots one by one.
 
 ## Rules and their classes
 
-The shards flush, and one data node copies and verifies the objects that the repository lacks. An unchanged shard, such as that of a sealed generation, costs no request.
+The shards flush, and one data node copies and verifies the objects that the repository lacks. An unchanged shard, such as that of a sealed generation, costs a read of its manifest and a listing.
 
 The entries of `convoy-conflicts` follow a restored index. They are [erased](../docs/tail-recovery.md#conflicts) only by deletions after that stream's restore,
 so the order of the restores does not matter. Under another name, the stream keeps every entry.

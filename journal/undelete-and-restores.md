@@ -67,7 +67,7 @@ would otherwise try to download it. Three things followed. The simulator found t
 - A founding voter that first sees the placement after that would have answered reads while empty. It now goes by the index's source UUID.
 - A former leader's retained copies never became idle, because a follower's primary waits for a vouch. That had not mattered for copies that stayed for seconds. They now have an idle group without freshness.
 - If the first primary's node was down, its successor rebuilt, abstained as every rebuilt copy does, and waited for that node's vote. An unfilled shard has acknowledged nothing, so its candidate now needs no votes.
-  A restore from the store publishes first, and still waits if its first primary dies before it has downloaded.
+  A restore from the store publishes first, and its voters [keep their votes](bugs/snapshot-1-node-loss-blocks-restored-shard.md) instead.
 
 The disk is the cost: with retention of seven days, a seventh more. Writes come first, so snapshots expire early on a node below `limits.low_free_disk`. Ending all of them at once would
 lose the newest deletion, which is the one that a user may regret; ending one a second would take hours with 400 hourly streams. A tenth per second ends 10,000 in about 75 s (calculated).
@@ -91,7 +91,7 @@ Every third seed uses those. Its regions keep their stores for the other indices
 
 ## What remains
 
-- A local restore whose source has lost every copy's files runs until it is cancelled.
+- A stream with one lost shard cannot be restored in part. An index of 0.1.0 or 0.2.0 leaves `indices_before_level_3` when it is restored.
 - A follower's local indices have no undelete, because only a leader can begin an incarnation.
 - A restored generation cannot return into its existing stream. Adoption orders generations by origin, and a restored one has a new origin.
 - The catalog's memory budget does not count detached indices. Their number is bounded, and they share mappings.

@@ -212,7 +212,8 @@ public final class Controller {
       case BATCH -> command.getBatch().getCommandsList().forEach(part -> dispatch(part, result));
       case CHECK_RESOURCE_ABSENT ->
           Resources.checkAbsent(getState(), command.getCheckResourceAbsent());
-      case PUT_RESOURCE -> Resources.put(transaction, command.getPutResource());
+      case PUT_RESOURCE ->
+          Resources.put(transaction, command.getPutResource(), command.getIsRestored());
       case DELETE_RESOURCE -> Resources.delete(transaction, command.getDeleteResource());
       case UPDATE_ALIASES -> Aliases.update(transaction, command.getUpdateAliases());
       case CREATE_INDEX -> Indices.create(transaction, command.getCreateIndex());

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.protocol.replication.log.LogSummary;
 import dev.convoy.protocol.replication.log.LostLog;
 import dev.convoy.protocol.replication.message.FeedStart;
 import dev.convoy.protocol.replication.message.ReplicationEvent;
@@ -32,6 +33,12 @@ final class CopyIntake {
   /** Whether the copy may have lost what it acknowledged. A search replica always abstains. */
   private boolean abstaining;
 
+  /**
+   * The copy holds only a download, which has replaced a voter's empty log of a restored shard. It
+   * has acknowledged nothing, so it can have lost nothing.
+   */
+  private boolean isFirstDownload;
+
   /** The end of the source's log when it accepted the subscription. */
   private long catchUpEnd = UNKNOWN_END;
 
@@ -45,8 +52,27 @@ final class CopyIntake {
     return subscription;
   }
 
+  /** Without a term, a download that is longer than the stored commit has a replaced history. */
   boolean isAbstaining() {
-    return abstaining;
+    return abstaining
+        && !(isFirstDownload && copy.log.getEnd() <= copy.getPlacement().getCommit().getEnd());
+  }
+
+  /**
+   * Call it once this copy has been rebuilt in place of {@code previous}. Every voter of a restored
+   * shard begins that way, and their abstention would make each election wait for all of them.
+   */
+  void inheritVote(ShardCopy previous) {
+    LogSummary replaced = previous.summarizeLog();
+    isFirstDownload =
+        copy.getIndex().getSourceUuid() != 0
+            && !replaced.abstaining()
+            && replaced.getLastTerm() == 0
+            && (replaced.end() == 0 || previous.intake.isFirstDownload);
+  }
+
+  boolean isFirstDownload() {
+    return isFirstDownload;
   }
 
   boolean isRebuildingFromFormerUpstream() {
@@ -110,6 +136,7 @@ final class CopyIntake {
 
   void stopAbstaining() {
     abstaining = false;
+    isFirstDownload = false;
   }
 
   /** Keeps the subscription that renewed the lease of a rebuild open when that rebuild finishes. */
@@ -183,6 +210,8 @@ final class CopyIntake {
           ReplicationEvent.Type.TRUNCATION,
           "from end " + copy.log.getEnd() + " to " + start.fromSeqNo());
     }
+    abstaining = isAbstaining();
+    isFirstDownload = false;
     // Without a last term, this log's vote would not show how recent its records are.
     if (start.history().findTerm(start.fromSeqNo()) == 0 && copy.log.getEnd() > 0 && !abstaining) {
       abstaining = true;

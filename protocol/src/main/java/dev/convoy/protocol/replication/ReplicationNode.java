@@ -292,7 +292,8 @@ public final class ReplicationNode {
   public Map<Long, Long> listReliableCopies() {
     Map<Long, Long> logEnds = new LinkedHashMap<>();
     for (ShardCopy copy : node.copies.values()) {
-      if (!copy.summarizeLog().abstaining()) {
+      // The vote of a first download depends on the placement, which a boot record cannot express.
+      if (!copy.summarizeLog().abstaining() && !copy.intake.isFirstDownload()) {
         logEnds.put(copy.host.getCopyId(), copy.log.getEnd());
       }
     }

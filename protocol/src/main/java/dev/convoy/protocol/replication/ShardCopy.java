@@ -224,7 +224,8 @@ final class ShardCopy {
   }
 
   /**
-   * Closes this copy and continues with {@code replacement}, which abstains until it has caught up.
+   * Closes this copy and continues with {@code replacement}, which abstains until it has caught up,
+   * except as {@link CopyIntake#inheritVote} allows.
    *
    * @param rebuilt false if this copy failed
    */
@@ -440,6 +441,9 @@ final class ShardCopy {
 
   private void inheritStateFrom(ShardCopy previous, CopyRole previousRole, boolean rebuilt) {
     setPlacement(previous.placement, previous.getIndex());
+    if (rebuilt) {
+      intake.inheritVote(previous);
+    }
     updateCompleteEpoch(false);
     enterTerm();
     wasRebuilt = rebuilt;

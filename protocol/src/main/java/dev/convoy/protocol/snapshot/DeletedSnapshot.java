@@ -125,7 +125,7 @@ public record DeletedSnapshot(List<DetachedIndex> indices) {
         && lacksFinalCommit(requireNonNull(state.detachedIndices().get(uuid)));
   }
 
-  private static boolean lacksFinalCommit(DetachedIndex detached) {
+  public static boolean lacksFinalCommit(DetachedIndex detached) {
     return !detached.getShardsList().stream().allMatch(DetachedIndex.Shard::getIsFinal);
   }
 

@@ -4,6 +4,8 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.RunningTime;
+import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.OperationOutcome;
 import dev.convoy.model.proto.SnapshotEntry;
 import dev.convoy.model.proto.SnapshotPolicy;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the snapshot repositories and policies of a cluster state. */
 public final class Repositories {
+  /** The name of the health problems of snapshots and restores. */
+  public static final String HEALTH_CHECK = "snapshots";
+
   private Repositories() {}
 
   public static SnapshotRepository getRepository(ClusterState state, String name) {
@@ -80,8 +85,16 @@ public final class Repositories {
     }
   }
 
-  /** Returns why some backup is not being taken, or null. */
+  /** Returns why some backup is not being taken, or no node can run a restore, or null. */
   public static @Nullable String findProblem(ClusterState state) {
+    if (Restore.listWorkers(state).isEmpty()) {
+      for (DetachedIndex target : state.detachedIndices().values()) {
+        if (Restore.isRunning(target) && !target.getIsLocal()) {
+          return Restore.formatWaitReason(
+              target.getRestore().getRepository(), "no live data node has [object_store]");
+        }
+      }
+    }
     for (SnapshotRepository repository : state.repositories().values()) {
       if (repository.getOperation().getFailureCount() > 0) {
         return "an operation on repository [%s] is failing: %s"
@@ -115,5 +128,14 @@ public final class Repositories {
                     RunningTime.getMillis(state.cluster())
                         - repository.getLastSuccess().getStartRunningMillis()))
         .min();
+  }
+
+  /** Returns the one node that watches the whole cluster's snapshots, or an empty string. */
+  public static String findReporter(ClusterState state) {
+    return state.nodes().values().stream()
+        .filter(NodeInfo::getAlive)
+        .map(NodeInfo::getName)
+        .findFirst()
+        .orElse("");
   }
 }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An attempt that has been replaced may still run, and is harmless. Its catalog is below its
  * successor's. A creation deletes only lower catalogs. A removal deletes what its own catalog does
  * not reach, and only below its own number; its successor removes at least the same snapshots, and
- * a later creation uses no older object that its base does not reach.
+ * a later creation uses no older object that its base does not reach. Once the state records that a
+ * removal has stored its catalog, no attempt of it writes another, so any operation may replace it.
  */
 public final class RepositoryRules {
   public static final int FORMAT_VERSION = 1;
@@ -67,7 +68,8 @@ public final class RepositoryRules {
 
   /**
    * Fails unless the attempt of {@code repository} may build on the latest catalog, which is absent
-   * if {@code key} is null. Any other was written by a copy of this cluster, or has been lost.
+   * or rebuilt from the roots if {@code key} is null. Any other was written by a copy of this
+   * cluster, or has been lost with its snapshots.
    */
   public static void checkBase(
       SnapshotRepository repository,
@@ -79,7 +81,7 @@ public final class RepositoryRules {
         repository.getCatalogKey().startsWith(writerDirectory) ? repository.getCatalogKey() : "";
     boolean isExpected =
         key == null
-            ? expectedKey.isEmpty()
+            ? expectedKey.isEmpty() || catalog.getSnapshotsCount() > 0
             : key.generation() < operation.getNumber()
                 && (expectedKey.isEmpty()
                     || expectedKey.equals(key.toString())

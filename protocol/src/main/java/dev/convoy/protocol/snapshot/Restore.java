@@ -75,13 +75,17 @@ public record Restore(List<DetachedIndex> indices) {
     return detached.hasRestore() && detached.getRestore().getFailure().isEmpty();
   }
 
+  /** Returns the nodes that can copy commits. */
+  public static List<String> listWorkers(ClusterState state) {
+    return state.nodes().values().stream()
+        .filter(node -> node.getAlive() && node.getHasObjectStore())
+        .map(NodeInfo::getName)
+        .toList();
+  }
+
   /** Returns the share of {@code nodeName}. The live nodes with a store divide the shards. */
   public static List<CopyTask> listTasks(ClusterState state, String nodeName) {
-    List<String> workers =
-        state.nodes().values().stream()
-            .filter(node -> node.getAlive() && node.getHasObjectStore())
-            .map(NodeInfo::getName)
-            .toList();
+    List<String> workers = listWorkers(state);
     int ownRank = workers.indexOf(nodeName);
     List<CopyTask> tasks = new ArrayList<>();
     for (DetachedIndex target : state.detachedIndices().values()) {
@@ -121,6 +125,11 @@ public record Restore(List<DetachedIndex> indices) {
             && commit.getManifestKey().isEmpty()
         ? new ShardId(target.getRestore().getSnapshotIndexUuid(), placement.getKey().getShard())
         : null;
+  }
+
+  /** Returns the text of a health problem, which also selects the restores that it concerns. */
+  public static String formatWaitReason(String repository, String cause) {
+    return "a restore from repository [%s] is waiting: %s".formatted(repository, cause);
   }
 
   public static SnapshotCommand.Builder createFailureCommand(long id, String reason) {

@@ -7,12 +7,16 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.RepositoryOperation;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SnapshotCreation;
+import dev.convoy.model.proto.SnapshotEntry;
 import dev.convoy.model.proto.StartRestore;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.store.ObjectKey;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +28,8 @@ import java.util.stream.IntStream;
  * The content of a snapshot's root object.
  *
  * @param root its {@code cluster} has the running time and the feature level, its {@code resources}
- *     are the global state, and its detached indices name manifests in the repository
+ *     are the global state, and its detached indices name manifests in the repository. Unless
+ *     release 0.4.0 wrote it, its only repository has the operation that created it.
  */
 public record StoredSnapshot(MetadataDelta root) {
   /** In an order in which each can be stored. Credentials are never part of a snapshot. */
@@ -47,6 +52,7 @@ public record StoredSnapshot(MetadataDelta root) {
       Map<String, DetachedIndex> aliasesByTarget) {
     MetadataDelta.Builder root = MetadataDelta.newBuilder();
     root.getClusterBuilder()
+        .setName(state.cluster().getName())
         .setFeatureLevel(state.cluster().getFeatureLevel())
         .setRunningMillis(state.cluster().getRunningMillis());
     if (creation.getIncludesGlobalState()) {
@@ -100,6 +106,56 @@ public record StoredSnapshot(MetadataDelta root) {
       }
     }
     return new StoredSnapshot(root.build());
+  }
+
+  /** Adds what {@link #describeEntry} needs. */
+  public StoredSnapshot withCreation(RepositoryOperation operation, boolean isPartial) {
+    MetadataDelta.Builder described = root.toBuilder();
+    described
+        .addRepositoriesBuilder()
+        .getOperationBuilder()
+        .setId(operation.getId())
+        .setStartMillis(operation.getStartMillis())
+        .setStartRunningMillis(operation.getStartRunningMillis())
+        .setCreation(operation.getCreation().toBuilder().setAllowsPartial(isPartial));
+    return new StoredSnapshot(described.build());
+  }
+
+  /**
+   * Returns the catalog's entry, as far as the root shows it. A root that lacks its operation gets
+   * an id from its key, and counts as partial.
+   */
+  public SnapshotEntry describeEntry(ObjectKey rootKey) {
+    Collection<StoredCommit> commits = listCommits().values();
+    SnapshotEntry.Builder entry =
+        SnapshotEntry.newBuilder()
+            .setRootKey(rootKey.toString())
+            .setClusterName(root.getCluster().getName())
+            .setShardCount(commits.size())
+            .setSizeBytes(commits.stream().mapToLong(StoredCommit::getSizeBytes).sum());
+    if (root.getRepositoriesCount() == 0) {
+      long id = Long.parseUnsignedLong(rootKey.contentHash(), 0, 16, 16);
+      return entry
+          .setId(id)
+          .setName(
+              root.getDetachedIndicesCount() == 0
+                  ? ShardId.formatUuid(id)
+                  : root.getDetachedIndices(0).getSnapshot())
+          .setIncludesGlobalState(root.getResourcesCount() > 0)
+          .setIsPartial(true)
+          .build();
+    }
+    RepositoryOperation operation = root.getRepositories(0).getOperation();
+    return entry
+        .setId(operation.getId())
+        .setName(operation.getCreation().getName())
+        .setPolicy(operation.getCreation().getPolicy())
+        .setIncludesGlobalState(operation.getCreation().getIncludesGlobalState())
+        .setIsPartial(operation.getCreation().getAllowsPartial())
+        .setStartMillis(operation.getStartMillis())
+        .setStartRunningMillis(operation.getStartRunningMillis())
+        .setEndMillis(operation.getStartMillis())
+        .build();
   }
 
   /** Undoes what {@link #describeRestore} does to repeated mappings. */

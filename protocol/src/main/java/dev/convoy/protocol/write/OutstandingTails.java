@@ -41,7 +41,18 @@ public final class OutstandingTails {
   static boolean mayHoldGeneratedId(ClusterState state, StreamInfo stream, String id) {
     ClusterInfo cluster = state.cluster();
     GeneratedId generated = GeneratedId.parseOfAnyIndex(id);
-    if (generated == null || generated.term() == cluster.getIncarnation()) {
+    if (generated == null) {
+      return false;
+    }
+    // A restored generation keeps its source's ids, of any stream or cluster, and is never frozen.
+    for (IndexInfo generation : state.listUnfrozenIndices(stream.getIndexUuidsList())) {
+      if (generation.getSourceUuid() != 0
+          && generation.getSourceUuid() == generated.shardId().indexUuid()
+          && generation.getOrigin().getEpoch() < cluster.getEpoch()) {
+        return true;
+      }
+    }
+    if (generated.term() == cluster.getIncarnation()) {
       return false;
     }
     IndexInfo index = state.indices().get(generated.shardId().indexUuid());

@@ -164,6 +164,12 @@ public final class CopyService implements Transport.RequestHandler {
   private CompletableFuture<CopyStatus> runOnCopy(
       CopyRequest.Operation operation, CopyRequest.Target target) {
     LocalCopy copy = shards.findCopy(ShardId.fromKey(target.getKey()));
+    if (copy != null && operation == CopyRequest.Operation.READ_STATE && target.getArgument() > 0) {
+      return CompletableFuture.completedFuture(
+          CopyStatus.newBuilder()
+              .setHasRequestedEnd(copy.getIndex().getAppliedEnd() >= target.getArgument())
+              .build());
+    }
     if (copy == null || copy.getState() == ShardService.State.RECOVERING) {
       if (copy != null && operation == CopyRequest.Operation.WAIT_UNTIL_APPLIED) {
         copy.deferReadsUntil(target.getArgument());

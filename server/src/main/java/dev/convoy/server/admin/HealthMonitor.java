@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Asks the copies of some indices for their state, once or until a condition holds. */
 public final class HealthMonitor {
@@ -32,6 +33,7 @@ public final class HealthMonitor {
   private final CopyClient copies;
   private final NodeExecutors executors;
   private final NodeStatisticsService nodes;
+  private final LocalSnapshotMonitor localSnapshots;
 
   public HealthMonitor(
       MetadataService metadata,
@@ -42,6 +44,7 @@ public final class HealthMonitor {
     this.nodes = nodes;
     this.metadata = metadata;
     this.copies = copies;
+    localSnapshots = new LocalSnapshotMonitor(metadata, copies);
   }
 
   public CompletableFuture<Assessment> assessIndices(ClusterState state, List<IndexInfo> indices) {
@@ -59,10 +62,19 @@ public final class HealthMonitor {
             });
   }
 
+  /** Returns the problems that the nodes report, and those of the copies of deleted indices. */
+  public CompletableFuture<List<HealthProblem>> collectProblems() {
+    return nodes
+        .collectProblems()
+        .thenCombine(
+            localSnapshots.collectProblems(),
+            (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+  }
+
   /** Adds the problems that the nodes report, which concern the cluster and not one index. */
   public CompletableFuture<Assessment> addNodeProblems(CompletableFuture<Assessment> indices) {
     return indices.thenCombine(
-        nodes.collectProblems(),
+        collectProblems(),
         (assessment, problems) ->
             new Assessment(
                 assessment.state,

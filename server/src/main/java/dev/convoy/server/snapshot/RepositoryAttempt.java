@@ -4,7 +4,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Sha256;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.AttemptReport;
-import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RepositoryCatalog;
 import dev.convoy.model.proto.RepositoryOperation;
 import dev.convoy.model.proto.SnapshotEntry;
@@ -29,9 +28,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One attempt of a repository's operation, by the {@link RepositoryRules}. It blocks. */
 final class RepositoryAttempt {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepositoryAttempt.class);
+
   /** A snapshot shares objects with at most this many earlier ones, the newest first. */
   private static final int MAX_BASE_SNAPSHOTS = 8;
 
@@ -56,6 +59,7 @@ final class RepositoryAttempt {
   private final RepositoryReader reader;
   private final CommitRepository objects;
   private final Runnable currencyCheck;
+  private String knownCatalogKey = "";
 
   /** {@code currencyCheck} throws once the attempt is replaced, which only saves work. */
   RepositoryAttempt(
@@ -75,6 +79,10 @@ final class RepositoryAttempt {
   AttemptReport.Success run(Capture capture) throws IOException, InterruptedException {
     RepositoryReader.Catalog base = reader.readLatestCatalog(writerDirectory);
     RepositoryRules.checkBase(repository, writerDirectory, base.key(), base.content());
+    // A replaced attempt of this operation may yet write a catalog above that of another.
+    if (base.key() != null && base.content().getOperationId() != operation.getId()) {
+      knownCatalogKey = base.key().toString();
+    }
     List<SnapshotEntry> snapshots =
         new ArrayList<>(RepositoryRules.listKeptSnapshots(operation, base.content()));
     if (operation.hasCreation() && RepositoryRules.isCreationDue(operation, base.content())) {
@@ -82,7 +90,11 @@ final class RepositoryAttempt {
           storeSnapshot(
               capture.captureShards(shardIds -> findBaseCommits(base.content(), shardIds))));
     }
-    ObjectKey catalogKey = replaceCatalog(base, snapshots);
+    ObjectKey catalogKey =
+        operation.getHasStoredCatalog() && base.key() != null
+            ? base.key()
+            : replaceCatalog(base, snapshots);
+    knownCatalogKey = catalogKey.toString();
     if (operation.hasRemoval()) {
       collectGarbage(base.content().getSnapshotsList(), snapshots);
     }
@@ -90,6 +102,11 @@ final class RepositoryAttempt {
         .setCatalogKey(catalogKey.toString())
         .setSnapshotCount(snapshots.size())
         .build();
+  }
+
+  /** Returns the {@code catalog_key} for the report of a failure. */
+  String getKnownCatalogKey() {
+    return knownCatalogKey;
   }
 
   private Map<ShardId, StoredCommit> findBaseCommits(RepositoryCatalog base, Set<ShardId> shardIds)
@@ -123,24 +140,13 @@ final class RepositoryAttempt {
   }
 
   private SnapshotEntry storeSnapshot(Result result) throws IOException {
-    MetadataDelta root = result.snapshot.root();
-    Collection<StoredCommit> commits = result.snapshot.listCommits().values();
+    StoredSnapshot snapshot = result.snapshot.withCreation(operation, result.entry.getIsPartial());
     ObjectKey rootKey =
         putObject(
             RepositoryRules.formatRootDirectory(writerDirectory),
             operation.getFirstNumber(),
-            MetadataCodec.compress(root).toByteArray());
-    return result.entry.toBuilder()
-        .setId(operation.getId())
-        .setName(operation.getCreation().getName())
-        .setPolicy(operation.getCreation().getPolicy())
-        .setIncludesGlobalState(operation.getCreation().getIncludesGlobalState())
-        .setRootKey(rootKey.toString())
-        .setStartMillis(operation.getStartMillis())
-        .setStartRunningMillis(operation.getStartRunningMillis())
-        .setShardCount(commits.size())
-        .setSizeBytes(commits.stream().mapToLong(StoredCommit::getSizeBytes).sum())
-        .build();
+            MetadataCodec.compress(snapshot.root()).toByteArray());
+    return snapshot.describeEntry(rootKey).toBuilder().mergeFrom(result.entry).build();
   }
 
   /**
@@ -174,9 +180,14 @@ final class RepositoryAttempt {
         throw RepositoryRules.createSecondWriterError(repository, key);
       }
     }
-    deleteObjects(
-        GarbageRules.listRepositoryGarbage(
-            operation.getNumber(), List.of(), keys, _ -> List.<ObjectKey>of()));
+    try {
+      deleteObjects(
+          GarbageRules.listRepositoryGarbage(
+              operation.getNumber(), List.of(), keys, _ -> List.<ObjectKey>of()));
+    } catch (IOException failure) {
+      // Only the highest catalog counts, and none has documents. Object Lock keeps the recent ones.
+      LOGGER.info("the next operation deletes the earlier catalogs: {}", failure.getMessage());
+    }
     return ownKey;
   }
 
@@ -188,12 +199,7 @@ final class RepositoryAttempt {
     }
     Map<String, Set<ObjectKey>> manifestsByDirectory = new HashMap<>();
     for (SnapshotEntry snapshot : kept) {
-      Map<ShardId, StoredCommit> commits = findCommits(snapshot);
-      if (commits == null) {
-        throw ConvoyException.illegalArgument(
-            "the snapshots are deleted, but their objects stay until you also delete [%s], whose object [%s] is missing or corrupt"
-                .formatted(snapshot.getName(), snapshot.getRootKey()));
-      }
+      Map<ShardId, StoredCommit> commits = readKeptCommits(snapshot);
       streamManifests(commits)
           .forEach(
               key ->
@@ -228,6 +234,24 @@ final class RepositoryAttempt {
         rootDirectory,
         kept.stream().map(snapshot -> ObjectKey.parse(snapshot.getRootKey())).toList(),
         _ -> List.of());
+  }
+
+  /** Without the root of a kept snapshot, no object is known to be garbage. */
+  private Map<ShardId, StoredCommit> readKeptCommits(SnapshotEntry snapshot) throws IOException {
+    try {
+      return reader.readSnapshot(snapshot).listCommits();
+    } catch (DamagedObjectException damage) {
+      if (!DamagedObjectException.isProvenCauseOf(damage)) {
+        throw damage;
+      }
+      String remedy =
+          objects.isArchived(damage)
+              ? "object [%2$s] of the intact snapshot [%1$s] is archived. Retrieve it, and run _cleanup"
+              : "object [%2$s] of snapshot [%1$s] is missing or corrupt. Put it back and run _cleanup, or also delete that snapshot";
+      throw ConvoyException.illegalArgument(
+          "the snapshots are deleted, but their objects stay, because "
+              + remedy.formatted(snapshot.getName(), snapshot.getRootKey()));
+    }
   }
 
   private void collectDirectory(

@@ -1,7 +1,11 @@
 package dev.convoy.server.snapshot;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.format.VersionRange;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RepositoryCatalog;
 import dev.convoy.model.proto.SnapshotEntry;
@@ -14,8 +18,12 @@ import dev.convoy.server.store.DamagedObjectException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,23 +36,46 @@ public record RepositoryReader(CommitRepository objects) {
   /** A writer's latest catalog. {@code key} is null if it has none. */
   record Catalog(@Nullable ObjectKey key, RepositoryCatalog content) {}
 
-  /** Returns the snapshots of every cluster that has written to the repository, oldest first. */
-  public List<SnapshotEntry> listSnapshots() throws IOException {
+  /**
+   * @param snapshots those of every cluster that has written to the repository, oldest first
+   * @param failures by directory, why the catalog of another cluster cannot be read
+   */
+  public record Listing(List<SnapshotEntry> snapshots, SortedMap<String, String> failures) {}
+
+  /** Fails if the store is unavailable, or the catalog of {@code cluster} cannot be read. */
+  public Listing listSnapshots(ClusterInfo cluster) throws IOException {
     List<SnapshotEntry> snapshots = new ArrayList<>();
+    SortedMap<String, String> failures = new TreeMap<>();
     for (String writerDirectory : objects.getStore().listDirectories("")) {
-      snapshots.addAll(readLatestCatalog(writerDirectory).content().getSnapshotsList());
+      try {
+        snapshots.addAll(readLatestCatalog(writerDirectory).content().getSnapshotsList());
+      } catch (CorruptDataException
+          | UnsupportedFormatException
+          | InvalidProtocolBufferException failure) {
+        if (writerDirectory.equals(RepositoryRules.formatWriterDirectory(cluster))) {
+          throw failure;
+        }
+        failures.put(writerDirectory, String.valueOf(failure.getMessage()));
+      }
     }
     snapshots.sort(Comparator.comparingLong(SnapshotEntry::getStartMillis));
-    return snapshots;
+    return new Listing(snapshots, failures);
   }
 
   public StoredSnapshot readSnapshot(SnapshotEntry snapshot) throws IOException {
-    byte[] content = objects.readObject(ObjectKey.parse(snapshot.getRootKey()));
+    return readRoot(ObjectKey.parse(snapshot.getRootKey()));
+  }
+
+  private StoredSnapshot readRoot(ObjectKey key) throws IOException {
+    byte[] content = objects.readObject(key);
     return new StoredSnapshot(
         MetadataCodec.decompress(ByteString.copyFrom(content), MetadataDelta.newBuilder()).build());
   }
 
-  /** A writer deletes a catalog once it has written the next, so a read may have to start again. */
+  /**
+   * A writer deletes a catalog once it has written the next, so a read may have to start again. A
+   * corrupt or missing catalog is rebuilt from the roots.
+   */
   Catalog readLatestCatalog(String writerDirectory) throws IOException {
     for (ObjectKey key = findLatestCatalogKey(writerDirectory); key != null; ) {
       try {
@@ -52,12 +83,40 @@ public record RepositoryReader(CommitRepository objects) {
       } catch (DamagedObjectException damage) {
         ObjectKey latest = findLatestCatalogKey(writerDirectory);
         if (key.equals(latest)) {
-          throw damage;
+          if (!DamagedObjectException.isProvenCauseOf(damage) || objects.isArchived(damage)) {
+            throw damage;
+          }
+          return new Catalog(key, rebuildCatalog(writerDirectory));
         }
         key = latest;
       }
     }
-    return new Catalog(null, RepositoryCatalog.getDefaultInstance());
+    return new Catalog(null, rebuildCatalog(writerDirectory));
+  }
+
+  /** A root is written after every object of its snapshot. Two attempts can leave one each. */
+  private RepositoryCatalog rebuildCatalog(String writerDirectory) throws IOException {
+    Map<Long, SnapshotEntry> entriesById = new LinkedHashMap<>();
+    for (ObjectKey key :
+        objects.listObjects(RepositoryRules.formatRootDirectory(writerDirectory)).keySet().stream()
+            .sorted(
+                Comparator.comparingLong(ObjectKey::generation)
+                    .thenComparing(ObjectKey::contentHash))
+            .toList()) {
+      StoredSnapshot snapshot;
+      try {
+        snapshot = readRoot(key);
+      } catch (DamagedObjectException damage) {
+        if (!DamagedObjectException.isProvenCauseOf(damage)) {
+          throw damage;
+        }
+        // The entry of an unreadable root keeps removals from deleting its objects.
+        snapshot = new StoredSnapshot(MetadataDelta.getDefaultInstance());
+      }
+      SnapshotEntry entry = snapshot.describeEntry(key);
+      entriesById.put(entry.getId(), entry);
+    }
+    return RepositoryCatalog.newBuilder().addAllSnapshots(entriesById.values()).build();
   }
 
   Set<ObjectKey> listCatalogKeys(String writerDirectory) throws IOException {

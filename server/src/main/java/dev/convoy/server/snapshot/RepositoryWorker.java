@@ -135,8 +135,10 @@ final class RepositoryWorker implements Closeable {
           }
         };
     RepositoryOperation operation = repository.getOperation();
+    RepositoryAttempt attempt = null;
     try {
       RepositoryReader reader = clients.openReader(repository.getLocation());
+      attempt = new RepositoryAttempt(repository, writerDirectory, reader, currencyCheck);
       var capture =
           new SnapshotCapture(
               metadata,
@@ -155,10 +157,7 @@ final class RepositoryWorker implements Closeable {
               progress -> {
                 var _ = submitReport(repository, AttemptReport.newBuilder().setProgress(progress));
               });
-      return AttemptReport.newBuilder()
-          .setSuccess(
-              new RepositoryAttempt(repository, writerDirectory, reader, currencyCheck)
-                  .run(capture));
+      return AttemptReport.newBuilder().setSuccess(attempt.run(capture));
     } catch (IOException | RuntimeException failure) {
       LOGGER.warn(
           "an operation on repository [{}] has failed: {}",
@@ -168,6 +167,7 @@ final class RepositoryWorker implements Closeable {
           .setFailure(
               AttemptReport.Failure.newBuilder()
                   .setReason(Objects.requireNonNullElse(failure.getMessage(), failure.toString()))
+                  .setCatalogKey(attempt == null ? "" : attempt.getKnownCatalogKey())
                   .setIsPermanent(
                       failure instanceof ConvoyException error
                           && PERMANENT_CODES.contains(error.getCode())));

@@ -7,9 +7,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,11 +33,18 @@ final class ShardJobs<T> {
   private static final Duration PASS_DELAY = Duration.ofMillis(20);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
 
+  /** A job counts as failing after this long, so that one interruption is no problem. */
+  private static final Duration REPORT_DELAY = Duration.ofSeconds(2);
+
+  /** The last failure of a job that has not succeeded since {@code sinceNanos}. */
+  record Failure<T>(T task, String reason, long sinceNanos) {}
+
   private final ScheduledExecutorService thread;
   private final int maxRunningCount;
   private final Supplier<Map<ShardId, T>> dueShardsSupplier;
   private final Function<T, CompletableFuture<?>> job;
   private final AtomicBoolean isPassRequested = new AtomicBoolean();
+  private final Map<ShardId, Failure<T>> failures = new ConcurrentHashMap<>();
 
   // Confined to the thread.
   private final Set<ShardId> runningShards = new HashSet<>();
@@ -60,6 +70,13 @@ final class ShardJobs<T> {
     }
   }
 
+  /** Returns the failures of the due jobs that keep failing. Any thread may call it. */
+  List<Failure<T>> listLastingFailures() {
+    return failures.values().stream()
+        .filter(failure -> System.nanoTime() - failure.sinceNanos >= REPORT_DELAY.toNanos())
+        .toList();
+  }
+
   private void schedulePass(Duration delay, Runnable onStart) {
     if (!thread.isShutdown()) {
       var _ =
@@ -77,6 +94,7 @@ final class ShardJobs<T> {
   private void runPass() {
 
     Map<ShardId, T> dueShards = dueShardsSupplier.get();
+    failures.keySet().retainAll(dueShards.keySet());
     waitingShards.keySet().retainAll(dueShards.keySet());
     waitingShards.putAll(dueShards);
     waitingShards.keySet().removeAll(runningShards);
@@ -90,16 +108,26 @@ final class ShardJobs<T> {
       var _ =
           CompletableFuture.completedFuture(next.getValue())
               .thenCompose(job::apply)
-              .whenCompleteAsync((_, failure) -> finishJob(next.getKey(), failure), thread);
+              .whenCompleteAsync(
+                  (_, failure) -> finishJob(next.getKey(), next.getValue(), failure), thread);
     }
   }
 
-  private void finishJob(ShardId shardId, @Nullable Throwable failure) {
+  private void finishJob(ShardId shardId, T task, @Nullable Throwable failure) {
     runningShards.remove(shardId);
     if (failure == null) {
       retryDelay = PASS_DELAY;
+      failures.remove(shardId);
     } else {
-      // Health reports a failing store or shard.
+      Throwable cause =
+          failure instanceof CompletionException
+              ? Objects.requireNonNullElse(failure.getCause(), failure)
+              : failure;
+      String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+      failures.compute(
+          shardId,
+          (_, last) ->
+              new Failure<>(task, reason, last == null ? System.nanoTime() : last.sinceNanos));
       LOGGER.debug("the job of shard {} is repeated: {}", shardId, failure.toString());
     }
     startJobs();

@@ -22,7 +22,7 @@ import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.Futures;
-import dev.convoy.server.store.CommitRepository;
+import dev.convoy.server.store.CommitCheck;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.CopyTarget;
 import java.io.IOException;
@@ -41,17 +41,25 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the shards of one snapshot into a repository. Each gets a stored commit with every write
- * that was acknowledged before this object was created. An unchanged shard costs no request.
+ * that was acknowledged before this object was created. It shares only those objects of earlier
+ * snapshots that pass a {@link CommitCheck}.
  */
 final class SnapshotCapture implements RepositoryAttempt.Capture {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCapture.class);
+
   /** Bounds each wait for a catalog or for shards that make no progress. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
   /** Flushes outlive their request's timeout, so each round would add to those of the last. */
   private static final int MAX_FLUSH_COUNT = 2_000;
+
+  /** A snapshot reads about this much of the objects that it shares, and lists the others. */
+  private static final double MAX_VERIFIED_BYTES = 1 << 30;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -94,6 +102,10 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
     }
     Map<ShardId, Long> requiredEnds = storeCommits(shardIds);
     Map<ShardId, StoredCommit> baseCommits = base.findCommits(requiredEnds.keySet());
+    double readRatio =
+        MAX_VERIFIED_BYTES
+            / Math.max(
+                1, baseCommits.values().stream().mapToLong(StoredCommit::getSizeBytes).sum());
     Map<ShardId, StoredCommit> commits = new ConcurrentHashMap<>();
     ParallelTasks.runForEach(
         requiredEnds.entrySet(),
@@ -102,7 +114,8 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
               copyShard(
                   required.getKey(),
                   required.getValue(),
-                  baseCommits.getOrDefault(required.getKey(), StoredCommit.getDefaultInstance()));
+                  baseCommits.getOrDefault(required.getKey(), StoredCommit.getDefaultInstance()),
+                  readRatio);
           if (commit != null) {
             commits.put(required.getKey(), commit);
           }
@@ -120,7 +133,6 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
     return new RepositoryAttempt.Result(
         StoredSnapshot.create(last, creation, commits, Aliases.describeMemberships(last)),
         SnapshotEntry.newBuilder()
-            .setClusterName(last.cluster().getName())
             .setEndMillis(System.currentTimeMillis())
             .setIsPartial(isPartial)
             .setCopiedBytes(copiedBytes.sum())
@@ -204,17 +216,21 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
   }
 
   /** Returns null if the shard has been deleted. */
-  private @Nullable StoredCommit copyShard(ShardId shardId, long requiredEnd, StoredCommit base)
+  private @Nullable StoredCommit copyShard(
+      ShardId shardId, long requiredEnd, StoredCommit base, double readRatio)
       throws IOException, InterruptedException {
     StoredCommit commit = findLiveCommit(shardId);
     if (commit == null) {
       return null;
     }
-    if (RepositoryRules.isSameCommit(commit, base)) {
+    CommitCheck baseCheck = checkBase(base, readRatio);
+    if (RepositoryRules.isSameCommit(commit, base) && baseCheck.damages().isEmpty()) {
       commit = base;
     } else if (!commit.getManifestKey().isEmpty()) {
       try {
-        commit = Futures.waitForResult(store.exportCommit(shardId, createTarget(shardId, base)));
+        commit =
+            Futures.waitForResult(
+                store.exportCommit(shardId, createTarget(shardId, baseCheck.intactChunks())));
       } catch (IOException | RuntimeException failure) {
         if (findLiveCommit(shardId) == null) {
           return null;
@@ -229,17 +245,32 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
     return commit;
   }
 
-  private CopyTarget createTarget(ShardId shardId, StoredCommit base) throws IOException {
-    CommitRepository repository = writerTarget.repository();
-    List<ObjectKey> baseChunks =
-        base.getManifestKey().isEmpty()
-            ? null
-            : repository.findChunkKeys(ObjectKey.parse(base.getManifestKey()));
+  private CommitCheck checkBase(StoredCommit base, double readRatio)
+      throws IOException, InterruptedException {
+    if (base.getManifestKey().isEmpty()) {
+      return new CommitCheck(Set.of(), List.of());
+    }
+    writerTarget.beforeWrite().accept(0);
+    CommitCheck check =
+        Futures.waitForResult(
+            store.checkCommit(
+                writerTarget.repository(), ObjectKey.parse(base.getManifestKey()), readRatio));
+    if (!check.damages().isEmpty()) {
+      LOGGER.warn(
+          "snapshot [{}] copies {} objects again, without which earlier snapshots cannot be restored: {}",
+          creation.getName(),
+          check.damages().size(),
+          check.damages().getFirst().getMessage());
+    }
+    return check;
+  }
+
+  private CopyTarget createTarget(ShardId shardId, Set<ObjectKey> reusableKeys) {
     return new CopyTarget(
-        repository,
+        writerTarget.repository(),
         writerTarget.directory() + shardId + "/",
         writerTarget.generation(),
-        baseChunks == null ? Set.of() : Set.copyOf(baseChunks),
+        reusableKeys,
         writerTarget.beforeWrite().andThen(copiedBytes::add));
   }
 

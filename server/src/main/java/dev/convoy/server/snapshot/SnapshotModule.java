@@ -1,7 +1,5 @@
 package dev.convoy.server.snapshot;
 
-import dev.convoy.model.ClusterState;
-import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.ShardService;
@@ -45,14 +43,16 @@ public final class SnapshotModule implements Closeable {
       components.add(worker);
     }
     if (config.holdsData()) {
-      components.add(
-          new SnapshotWorker(config.nodeName(), metadata, shards, store, clients, executors));
+      var worker =
+          new SnapshotWorker(config.nodeName(), metadata, shards, store, clients, executors);
+      components.add(worker);
+      monitor.addHealthCheck(Repositories.HEALTH_CHECK, worker::findRestoreProblem);
     }
     components.add(clients);
     monitor.addHealthCheck(
-        "snapshots",
+        Repositories.HEALTH_CHECK,
         () ->
-            isReporter(metadata.getState(), config.nodeName())
+            Repositories.findReporter(metadata.getState()).equals(config.nodeName())
                 ? Repositories.findProblem(metadata.getState())
                 : null);
     monitor.addGauge(
@@ -71,13 +71,5 @@ public final class SnapshotModule implements Closeable {
   @Override
   public void close() throws IOException {
     IOUtils.close(components);
-  }
-
-  /** One node reports a problem of the cluster. */
-  private static boolean isReporter(ClusterState state, String nodeName) {
-    return state.nodes().values().stream()
-        .filter(NodeInfo::getAlive)
-        .limit(1)
-        .anyMatch(node -> node.getName().equals(nodeName));
   }
 }

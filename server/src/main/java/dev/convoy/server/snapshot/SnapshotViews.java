@@ -5,6 +5,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.HealthProblem;
 import dev.convoy.model.proto.OperationOutcome;
 import dev.convoy.model.proto.RepositoryOperation;
 import dev.convoy.model.proto.SnapshotEntry;
@@ -26,7 +27,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SnapshotViews {
   private SnapshotViews() {}
 
-  public static ObjectNode describeSnapshot(ClusterState state, DeletedSnapshot snapshot) {
+  /** {@code loss} is null unless no copy has one of the snapshot's shards. */
+  public static ObjectNode describeSnapshot(
+      ClusterState state, DeletedSnapshot snapshot, @Nullable String loss) {
     DetachedIndex first = snapshot.indices().getFirst();
     long ageMillis = Math.max(0, RunningTime.getMillis(state.cluster()) - first.getRunningMillis());
 
@@ -43,6 +46,9 @@ public final class SnapshotViews {
                 "expires_in_millis",
                 Math.max(
                     0, ClusterSettings.getUndeletePeriod(state.cluster()).toMillis() - ageMillis));
+    if (loss != null) {
+      view.put("state", "FAILED").put("reason", loss);
+    }
     ArrayNode streams = view.putArray("data_streams");
     if (first.hasStream()) {
       streams.add(snapshot.getTargetName());
@@ -139,7 +145,8 @@ public final class SnapshotViews {
     return view;
   }
 
-  public static ObjectNode describeRestore(Restore restore) {
+  /** {@code problems} are those of the cluster's health, which may say why a restore waits. */
+  public static ObjectNode describeRestore(Restore restore, List<HealthProblem> problems) {
     ObjectNode view =
         Json.MAPPER
             .createObjectNode()
@@ -150,6 +157,15 @@ public final class SnapshotViews {
             .put("state", restore.isRunning() ? "IN_PROGRESS" : "FAILED");
     if (!restore.isRunning()) {
       view.put("reason", restore.getFailure());
+    } else {
+      problems.stream()
+          .filter(
+              problem ->
+                  problem
+                      .getReason()
+                      .contains(Restore.formatWaitReason(restore.getRepository(), "")))
+          .findFirst()
+          .ifPresent(problem -> view.put("reason", problem.getReason()));
     }
     view.put(
         "copied_size_in_bytes",

@@ -29,6 +29,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Collectors;
@@ -44,6 +46,7 @@ final class SnapshotWorker implements Closeable {
   private final @Nullable CommitStore store;
   private final RepositoryClients clients;
   private final ScheduledExecutorService thread;
+  private final ShardJobs<Restore.CopyTask> copies;
 
   SnapshotWorker(
       String nodeName,
@@ -66,7 +69,7 @@ final class SnapshotWorker implements Closeable {
                     .collect(
                         Collectors.toMap(shard -> ShardId.fromKey(shard.getKey()), shard -> shard)),
             this::storeFinalCommit);
-    var copies =
+    copies =
         new ShardJobs<Restore.CopyTask>(
             thread,
             MAX_CONCURRENT_COPIES,
@@ -89,6 +92,17 @@ final class SnapshotWorker implements Closeable {
         });
     uploads.requestPass();
     copies.requestPass();
+  }
+
+  /** Returns one cause for each repository from which this node cannot copy, or null. */
+  @Nullable String findRestoreProblem() {
+    Map<String, String> reasonsByRepository = new TreeMap<>();
+    for (ShardJobs.Failure<Restore.CopyTask> failure : copies.listLastingFailures()) {
+      reasonsByRepository.computeIfAbsent(
+          failure.task().repository(),
+          repository -> Restore.formatWaitReason(repository, failure.reason()));
+    }
+    return reasonsByRepository.isEmpty() ? null : String.join("; ", reasonsByRepository.values());
   }
 
   @Override
@@ -121,7 +135,13 @@ final class SnapshotWorker implements Closeable {
                 throw ConvoyException.shardUnavailable(
                     "the upload of shard [" + shardId + "] has failed");
               }
-              return submitCommand(DeletedSnapshot.createFinalReport(placement, log));
+              // The report releases the copies, from which a damaged object can still be replaced.
+              CompletableFuture<?> verification =
+                  isLocal || current.getCommit().getManifestKey().isEmpty()
+                      ? CompletableFuture.completedFuture(log)
+                      : requireNonNull(store).verifyCommit(shardId);
+              return verification.thenCompose(
+                  _ -> submitCommand(DeletedSnapshot.createFinalReport(placement, log)));
             });
   }
 

@@ -46,15 +46,20 @@ public final class CommitRepository {
     try {
       content = store.getObject(key.toString(), MAX_OBJECT_BYTES);
     } catch (AccessDeniedException refusal) {
-      throw DamagedObjectException.ofDeniedRead(key);
+      throw DamagedObjectException.ofDeniedRead(key, refusal.getReason());
     }
     if (content == null) {
-      throw new DamagedObjectException(key, "is missing");
+      throw DamagedObjectException.ofMissingObject(key);
     }
     if (!Sha256.computeHex(content).equals(key.contentHash())) {
       throw new DamagedObjectException(key, "does not match its checksum");
     }
     return content;
+  }
+
+  /** Returns whether the object of {@code damage} exists, in a storage class that refuses reads. */
+  public boolean isArchived(DamagedObjectException damage) throws IOException {
+    return damage.isMissing() && !store.listObjects(damage.getKey().toString()).isEmpty();
   }
 
   CommitManifest readManifest(ObjectKey key) throws IOException {

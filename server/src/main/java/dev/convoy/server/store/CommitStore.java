@@ -58,6 +58,19 @@ public interface CommitStore {
   CompletableFuture<StoredCommit> exportCommit(ShardId shardId, CopyTarget target);
 
   /**
+   * Checks the objects of a commit in a snapshot repository, of which it reads about the fraction
+   * {@code readRatio}.
+   */
+  CompletableFuture<CommitCheck> checkCommit(
+      CommitRepository repository, ObjectKey manifestKey, double readRatio);
+
+  /**
+   * Reads every object of the shard's current commit. Fails if the store is unavailable or any is
+   * damaged, and then asks the primary to upload those again.
+   */
+  CompletableFuture<StoredCommit> verifyCommit(ShardId shardId);
+
+  /**
    * Returns the digests of the files into which {@code remoteCluster} has compacted the history
    * below {@code end}, or none if it has yet to store them. Fails if it cannot be asked, or has
    * compacted further. Blocks.

@@ -15,6 +15,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
+import dev.convoy.protocol.controller.placement.StoreCommands;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;
@@ -78,6 +79,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final CommitUploader uploader;
   private final CommitDownloader downloader;
   private final CommitCopier copier;
+  private final TransferPool copyPool;
+  private final DenialBackoff denials = new DenialBackoff(System::nanoTime);
   private final GarbageCollector collector;
   private final PositionMarker positionMarker;
   private final RecoveryQueue recoveries;
@@ -139,10 +142,11 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             createPool(executors, "store-download", MAX_CONCURRENT_DOWNLOADS),
             downloadSpace);
     // Snapshots and restores share the memory of imports, but run at background priority.
-    copier = new CommitCopier(importPool.withExecutor(executors.createCachedPool("store-copy")));
+    copyPool = importPool.withExecutor(executors.createCachedPool("store-copy"));
+    copier = new CommitCopier(copyPool);
     collector = new GarbageCollector(control, localRepository);
     positionMarker = new PositionMarker(nodeName, control, localRepository.getStore());
-    recoveries = new RecoveryQueue(control, new DenialBackoff(System::nanoTime));
+    recoveries = new RecoveryQueue(control, denials);
   }
 
   @Override
@@ -224,6 +228,54 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             pin.release();
           }
         });
+  }
+
+  @Override
+  public CompletableFuture<CommitCheck> checkCommit(
+      CommitRepository repository, ObjectKey manifestKey, double readRatio) {
+    return startOperation(
+        () -> CommitCheck.checkObjects(repository, manifestKey, readRatio, copyPool));
+  }
+
+  @Override
+  public CompletableFuture<StoredCommit> verifyCommit(ShardId shardId) {
+    return startOperation(
+        () -> {
+          StoredCommit commit = StoreControl.getPlacement(control.getState(), shardId).getCommit();
+          ObjectKey manifestKey = ObjectKey.tryParse(commit.getManifestKey());
+          List<DamagedObjectException> damages =
+              manifestKey == null
+                  ? List.of()
+                  : CommitCheck.checkObjects(localRepository, manifestKey, 1, copyPool).damages();
+          if (damages.isEmpty()) {
+            return commit;
+          }
+          // The upload of a later commit deletes objects of this one.
+          if (StoreControl.getPlacement(control.getState(), shardId).getCommit().equals(commit)) {
+            requestRepair(shardId, damages);
+          }
+          throw damages.getFirst();
+        });
+  }
+
+  private void requestRepair(ShardId shardId, List<DamagedObjectException> damages)
+      throws IOException, InterruptedException {
+    List<String> names =
+        damages.stream()
+            .map(DamagedObjectException::getObjectName)
+            .sorted()
+            .limit(StoreCommands.MAX_DAMAGED_OBJECTS)
+            .toList();
+    if (damages.stream().anyMatch(DamagedObjectException::isProvenCauseOf)
+        || denials.tryReport(new Recovery(shardId, control.getLocalCluster()), names.getFirst())) {
+      for (String name : names) {
+        TransferPool.waitForResult(
+            control.submit(
+                control.getLocalCluster(),
+                shardId,
+                StoreCommand.newBuilder().setReportDamage(name)));
+      }
+    }
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.RepositoryCatalog;
 import dev.convoy.model.proto.RepositoryOperation;
 import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.model.proto.SnapshotCreation;
@@ -47,6 +48,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IORunnable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the real controller and attempts on a store in memory. At any request an attempt may crash,
@@ -62,6 +66,8 @@ class RepositoryAttemptTest {
   private final List<SnapshotRepository> lateAttempts = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private Controller controller = createController();
+  private final Set<String> archivedKeys = new HashSet<>();
+  private boolean isLocked;
   private double faultProbability;
   private int depth;
   private long lastId;
@@ -158,6 +164,103 @@ class RepositoryAttemptTest {
     assertThat(listSnapshots()).hasSize(1).doesNotContainAnyElementsOf(restored);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,also delete that snapshot", "true,Retrieve it"})
+  void unreadableRootStopsNoLaterOperation(boolean isArchived, String expectedAdvice)
+      throws Exception {
+    createSnapshot();
+    String rootKey = listSnapshots().getFirst().getRootKey();
+    if (isArchived) {
+      archivedKeys.add(rootKey);
+    } else {
+      objects.remove(rootKey);
+    }
+    putPolicyWithOneSnapshot();
+    runPolicy();
+    runPolicy();
+    assertThat(getRepository().getLastFailure().getFailure()).contains(expectedAdvice);
+
+    startOperation(StartOperation.newBuilder().setPolicy("daily"));
+    startOperation(
+        StartOperation.newBuilder()
+            .setRemoval(SnapshotRemoval.newBuilder().addSnapshotIds(lastId)));
+    finishOperation();
+    runPolicy();
+
+    assertThat(getRepository().getLastSuccess().getOperationId()).isEqualTo(lastId);
+  }
+
+  @Test
+  void bucketThatRefusesDeletionsStillTakesSnapshots() throws Exception {
+    isLocked = true;
+    putPolicyWithOneSnapshot();
+    for (int run = 0; run < 4; run++) {
+      startOperation(StartOperation.newBuilder().setPolicy("daily"));
+      for (int attempt = 0; attempt < 4 && getRepository().hasOperation(); attempt++) {
+        runAttempt(getRepository());
+      }
+      assertThat(listSnapshots()).map(SnapshotEntry::getId).containsExactly(lastId);
+    }
+    assertThat(Repositories.findProblem(controller.getState())).contains("locked");
+    assertThat(objects.keySet()).filteredOn(key -> key.contains("/catalogs/")).hasSize(8);
+
+    isLocked = false;
+    runPolicy();
+    expectedIds.clear();
+    assertThat(objects.keySet()).isEqualTo(checkSnapshots());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedCatalogIsRebuiltFromTheRoots(boolean isMissing) throws Exception {
+    createSnapshot();
+    createSnapshot();
+    List<SnapshotEntry> before = listSnapshots();
+    objects.compute(getRepository().getCatalogKey(), (_, _) -> isMissing ? null : new byte[1]);
+
+    assertThat(listSnapshots()).isEqualTo(before);
+    startOperation(
+        StartOperation.newBuilder().setRemoval(SnapshotRemoval.newBuilder().setScansAll(true)));
+    finishOperation();
+    assertThat(objects.keySet()).isEqualTo(checkSnapshots());
+  }
+
+  @Test
+  void unreadableCatalogOfAnotherClusterIsReported() throws Exception {
+    createSnapshot();
+    putObject(
+        openReader().objects(),
+        "other/catalogs/",
+        1,
+        RepositoryCatalog.newBuilder()
+            .setFormatVersion(RepositoryRules.FORMAT_VERSION + 1)
+            .build()
+            .toByteArray());
+
+    RepositoryReader.Listing listing = openReader().listSnapshots(controller.getState().cluster());
+    assertThat(listing.snapshots()).hasSize(1);
+    assertThat(listing.failures()).containsOnlyKeys("other/");
+  }
+
+  @Test
+  void failuresCountOnlySinceTheLastProgress() {
+    startOperation(
+        StartOperation.newBuilder().setCreation(SnapshotCreation.newBuilder().setName("large")));
+    for (int storedCount : List.of(1, 2, 3, 4, 4, 3)) {
+      assertThat(getRepository().getOperation().hasCreation()).isTrue();
+      AttemptReport.Builder report =
+          AttemptReport.newBuilder()
+              .setRepository(NAME)
+              .setNumber(getRepository().getOperation().getNumber());
+      report.getProgressBuilder().setStoredShardCount(storedCount);
+      execute(SnapshotCommand.newBuilder().setReportAttempt(report));
+      report.getFailureBuilder().setReason("slow down");
+      execute(SnapshotCommand.newBuilder().setReportAttempt(report));
+    }
+
+    assertThat(getRepository().getOperation().hasRemoval()).isTrue();
+  }
+
   private void putPolicyWithOneSnapshot() {
     execute(
         SnapshotCommand.newBuilder()
@@ -202,7 +305,11 @@ class RepositoryAttemptTest {
 
   private void runStep() throws InterruptedException, IOException {
     SnapshotRepository repository = getRepository();
-    if (!repository.hasOperation()) {
+    if (!repository.hasOperation()
+        || (repository.getOperation().getHasStoredCatalog() && random.nextBoolean())) {
+      if (repository.hasOperation()) {
+        lateAttempts.add(repository);
+      }
       List<Long> removedIds = expectedIds.stream().filter(_ -> random.nextInt(3) == 0).toList();
       if (removedIds.isEmpty() || random.nextBoolean()) {
         startOperation(
@@ -232,22 +339,23 @@ class RepositoryAttemptTest {
   private void runAttempt(SnapshotRepository repository) throws InterruptedException {
     var reader =
         new RepositoryReader(
-            new CommitRepository(new MemoryStore(objects, () -> injectFault(repository))));
+            new CommitRepository(
+                new MemoryStore(objects, () -> injectFault(repository), isLocked, archivedKeys)));
     String directory = RepositoryRules.formatWriterDirectory(controller.getState().cluster());
     AttemptReport.Builder report =
         AttemptReport.newBuilder()
             .setRepository(NAME)
             .setNumber(repository.getOperation().getNumber());
+    var attempt = new RepositoryAttempt(repository, directory, reader, () -> {});
     try {
       report.setSuccess(
-          new RepositoryAttempt(repository, directory, reader, () -> {})
-              .run(
-                  base ->
-                      captureShard(
-                          reader.objects(),
-                          directory + SHARD + "/",
-                          repository.getOperation().getFirstNumber(),
-                          base)));
+          attempt.run(
+              base ->
+                  captureShard(
+                      reader.objects(),
+                      directory + SHARD + "/",
+                      repository.getOperation().getFirstNumber(),
+                      base)));
       if (Repositories.isAttemptCurrent(controller.getState(), repository)
           && repository.getOperation().hasCreation()) {
         expectedIds.add(repository.getOperation().getId());
@@ -256,6 +364,7 @@ class RepositoryAttemptTest {
       report
           .getFailureBuilder()
           .setReason(failure.getMessage())
+          .setCatalogKey(attempt.getKnownCatalogKey())
           .setIsPermanent(failure instanceof ConvoyException);
     }
     execute(SnapshotCommand.newBuilder().setReportAttempt(report));
@@ -372,11 +481,12 @@ class RepositoryAttemptTest {
   }
 
   private List<SnapshotEntry> listSnapshots() throws IOException {
-    return openReader().listSnapshots();
+    return openReader().listSnapshots(controller.getState().cluster()).snapshots();
   }
 
   private RepositoryReader openReader() {
-    return new RepositoryReader(new CommitRepository(new MemoryStore(objects, () -> {})));
+    return new RepositoryReader(
+        new CommitRepository(new MemoryStore(objects, () -> {}, isLocked, archivedKeys)));
   }
 
   private SnapshotRepository getRepository() {
@@ -395,7 +505,9 @@ class RepositoryAttemptTest {
   }
 
   /** Runs {@code hook} before each request, and after each change. */
-  private record MemoryStore(Map<String, byte[]> objects, IORunnable hook) implements ObjectStore {
+  private record MemoryStore(
+      Map<String, byte[]> objects, IORunnable hook, boolean isLocked, Set<String> archivedKeys)
+      implements ObjectStore {
     @Override
     public void putObject(String key, byte[] content) throws IOException {
       hook.run();
@@ -406,7 +518,7 @@ class RepositoryAttemptTest {
     @Override
     public byte[] getObject(String key, int maxBytes) throws IOException {
       hook.run();
-      return objects.get(key);
+      return archivedKeys.contains(key) ? null : objects.get(key);
     }
 
     @Override
@@ -428,6 +540,9 @@ class RepositoryAttemptTest {
     @Override
     public void deleteObjects(Collection<String> keys) throws IOException {
       hook.run();
+      if (isLocked && !keys.isEmpty()) {
+        throw new IOException("the object is locked");
+      }
       keys.forEach(objects::remove);
       hook.run();
     }

@@ -2,6 +2,7 @@ package dev.convoy.storage.object;
 
 import java.io.FilterInputStream;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.TimeUnit;
 import software.amazon.awssdk.core.ResponseInputStream;
 
@@ -27,7 +28,7 @@ final class MinimumRateInputStream extends FilterInputStream {
     } else if (System.nanoTime() - windowStartNanos > WINDOW_NANOS) {
       // Closing alone would read the rest of the body.
       body.abort();
-      throw new IOException(
+      throw new SocketTimeoutException(
           "the object store sent only %d bytes in %d s"
               .formatted(windowByteCount, TimeUnit.NANOSECONDS.toSeconds(WINDOW_NANOS)));
     }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
@@ -54,6 +55,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
   private static final int MAX_KEYS_PER_DELETE = 1000;
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int PART_BYTES = 1 << 20;
+  private static final int MAX_BODY_ATTEMPTS = 3;
 
   /** Leaves some of the SDK's 50 connections for first parts and other requests. */
   private static final int MAX_CONCURRENT_PARTS = 32;
@@ -141,24 +143,8 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
 
   @Override
   public byte @Nullable [] getObject(String key, int maxBytes) throws IOException {
-    String firstRange = readsInParts ? formatRange(0, PART_BYTES) : null;
-    try (var body =
-        client.getObject(request -> request.bucket(bucket).key(key).range(firstRange))) {
-      detectVersioning(body.response().versionId());
-      Long length = body.response().contentLength();
-      InputStream input = new MinimumRateInputStream(body);
-      String range = body.response().contentRange();
-      if (range != null) {
-        long objectBytes = Long.parseLong(range.substring(range.indexOf('/') + 1));
-        return readParts(key, input, Math.clamp(objectBytes, 0, maxBytes));
-      }
-      if (length == null) {
-        return input.readNBytes(maxBytes);
-      }
-      // readNBytes collects small arrays, which every garbage collection would have to copy.
-      var content = new byte[Math.clamp(length, 0, maxBytes)];
-      new DataInputStream(input).readFully(content);
-      return content;
+    try {
+      return readWithRetries(key, maxBytes);
     } catch (NoSuchKeyException e) {
       return null;
     } catch (RuntimeException e) {
@@ -273,6 +259,44 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
 
   private static ObjectIdentifier identifyVersion(String key, @Nullable String versionId) {
     return ObjectIdentifier.builder().key(key).versionId(versionId).build();
+  }
+
+  /** The SDK's retries end with a response's headers. A body that has timed out is not repeated. */
+  private byte[] readWithRetries(String key, int maxBytes) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return readObject(key, maxBytes);
+      } catch (IOException e) {
+        Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+        if (attempt == MAX_BODY_ATTEMPTS
+            || !(cause instanceof IOException)
+            || cause instanceof InterruptedIOException) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private byte[] readObject(String key, int maxBytes) throws IOException {
+    String firstRange = readsInParts ? formatRange(0, PART_BYTES) : null;
+    try (var body =
+        client.getObject(request -> request.bucket(bucket).key(key).range(firstRange))) {
+      detectVersioning(body.response().versionId());
+      Long length = body.response().contentLength();
+      InputStream input = new MinimumRateInputStream(body);
+      String range = body.response().contentRange();
+      if (range != null) {
+        long objectBytes = Long.parseLong(range.substring(range.indexOf('/') + 1));
+        return readParts(key, input, Math.clamp(objectBytes, 0, maxBytes));
+      }
+      if (length == null) {
+        return input.readNBytes(maxBytes);
+      }
+      // readNBytes collects small arrays, which every garbage collection would have to copy.
+      var content = new byte[Math.clamp(length, 0, maxBytes)];
+      new DataInputStream(input).readFully(content);
+      return content;
+    }
   }
 
   private byte[] readParts(String key, InputStream firstPart, int byteCount) throws IOException {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +69,22 @@ class S3ObjectStoreTest {
 
     assertThatThrownBy(() -> store.deleteObjects(List.of("a/key")))
         .hasMessageContaining("cannot list the versions under [a/]");
+  }
+
+  @Test
+  void bodyThatEndsEarlyIsReadAgain() throws IOException {
+    var requestCount = new AtomicInteger();
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 4);
+          exchange.getResponseBody().write(new byte[requestCount.incrementAndGet() < 3 ? 2 : 4]);
+          exchange.getResponseBody().flush();
+          exchange.close();
+        });
+
+    assertThat(store.getObject("key", 100)).hasSize(4);
+    assertThat(requestCount).hasValue(3);
   }
 
   @Test

@@ -93,7 +93,7 @@ public final class Aliases {
                 CatalogMarks.ORIGIN_ORDER));
   }
 
-  /** Makes the member {@code target} the write index for a merge, unless it is that already. */
+  /** Makes the member {@code target} the write index, unless it is that already. */
   public static void setWriteTarget(Transaction transaction, String name, String target) {
     Resource alias = requireNonNull(transaction.getState().findResource(Resource.Kind.ALIAS, name));
     if (!target.equals(findWriteMember(transaction.getState(), alias))) {
@@ -235,13 +235,18 @@ public final class Aliases {
 
   /**
    * Adds a restored {@code target} with the {@code is_write_index} of its source. If another member
-   * has {@code true}, that one keeps the writes.
+   * has {@code true}, that one keeps the writes. So does an only member, unless {@code target} has
+   * {@code true}.
    */
   public static void addRestoredTarget(
       Transaction transaction, String name, String target, @Nullable Boolean flag) {
     Resource alias = transaction.getState().findResource(Resource.Kind.ALIAS, name);
     boolean hasWriteTarget = alias != null && !listFlaggedTargets(alias).isEmpty();
+    String writeTarget = findWriteTarget(transaction.getState(), name);
     addTarget(transaction, name, target);
+    if (writeTarget != null && !Boolean.TRUE.equals(flag) && !writeTarget.equals(target)) {
+      setWriteTarget(transaction, name, writeTarget);
+    }
     if (flag != null) {
       setWriteFlag(
           transaction.getState(), name, target, flag && !hasWriteTarget, transaction::putResource);

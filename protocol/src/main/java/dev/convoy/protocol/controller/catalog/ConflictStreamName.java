@@ -12,7 +12,7 @@ import java.util.List;
 public final class ConflictStreamName {
   public static final String NAME = AccessPatterns.CONFLICT_STREAM;
 
-  /** The template that a merge stores if none exists. No limit of the catalog refuses it. */
+  /** The template that a merge stores if none exists. No check of the catalog refuses it. */
   public static final Resource DEFAULT_TEMPLATE =
       Resource.newBuilder()
           .setKind(Resource.Kind.INDEX_TEMPLATE)

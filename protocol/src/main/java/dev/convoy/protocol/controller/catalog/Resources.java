@@ -36,6 +36,15 @@ public final class Resources {
   }
 
   public static void put(Transaction transaction, Resource resource) {
+    put(transaction, resource, /* isRestored= */ false);
+  }
+
+  /**
+   * @param isRestored whether {@code resource} comes from a snapshot. Merges and earlier releases
+   *     leave templates and policies that a user could not store, and every reader tolerates them.
+   */
+  public static void put(Transaction transaction, Resource resource, boolean isRestored) {
+    ClusterState before = transaction.getState();
     if (resource.getKind() != Resource.Kind.CREDENTIAL) {
       Names.checkResourceName(resource.getName());
     }
@@ -43,18 +52,24 @@ public final class Resources {
     Following.checkResourceIsLocal(transaction.getState(), resource);
     Resource replaced = transaction.getState().findResource(resource.getKind(), resource.getName());
     transaction.putResource(resource.toBuilder().clearFollowed().build());
-    if (!resource.equals(ConflictStreamName.DEFAULT_TEMPLATE)) {
-      checkLimits(transaction.getState(), resource, replaced);
+    if (resource.equals(ConflictStreamName.DEFAULT_TEMPLATE)) {
+      return;
     }
+    checkLimits(transaction.getState(), resource, replaced);
     switch (resource.getKind()) {
       case INDEX_TEMPLATE -> {
         IndexTemplate template = IndexTemplate.parse(resource);
-        TemplateContent.validateSettings(resource);
         ExportedKeys.checkCapability(transaction.getCluster(), resource);
-        checkTemplate(transaction, template);
+        if (!isRestored) {
+          TemplateContent.validateSettings(resource);
+          checkTemplate(transaction, template);
+        }
+        checkStreamsKeepTemplates(before, transaction.getState(), template);
       }
       case LIFECYCLE_POLICY -> {
-        LifecyclePolicy.validate(resource.getJson());
+        if (!isRestored) {
+          LifecyclePolicy.validate(resource.getJson());
+        }
         ExportedKeys.checkCapability(transaction.getCluster(), resource);
         RetentionHolds.releaseIndices(transaction, resource.getName());
         new LifecyclePolicies(transaction.getState()).checkUsers(resource.getName());
@@ -63,10 +78,12 @@ public final class Resources {
           Following.startFollowing(transaction, AutoFollowPattern.parse(resource).remoteCluster());
       case COMPONENT_TEMPLATE -> {
         TemplateContent content = TemplateContent.parseComponent(resource);
-        TemplateContent.validateSettings(resource);
         ExportedKeys.checkCapability(transaction.getCluster(), resource);
-        Indices.mergeLayers(transaction, content);
-        checkTemplatesComposedOf(transaction, resource);
+        if (!isRestored) {
+          TemplateContent.validateSettings(resource);
+          Indices.mergeLayers(transaction, content);
+          checkTemplatesComposedOf(transaction, resource);
+        }
       }
       case CREDENTIAL, ALIAS -> {}
       case UNRECOGNIZED -> throw ConvoyException.illegalArgument("the resource has no known kind");
@@ -83,9 +100,10 @@ public final class Resources {
               .formatted(key.getKind().name().toLowerCase(Locale.ROOT), key.getName()));
     }
     checkWritable(transaction, key);
+    ClusterState before = transaction.getState();
     transaction.removeResource(key);
     if (isTemplate) {
-      checkStreamsKeepTemplates(transaction.getState(), IndexTemplate.parse(resource));
+      checkStreamsKeepTemplates(before, transaction.getState(), IndexTemplate.parse(resource));
     } else if (key.getKind() == Resource.Kind.COMPONENT_TEMPLATE) {
       checkTemplatesComposedOf(transaction, key);
     } else if (key.getKind() == Resource.Kind.LIFECYCLE_POLICY) {
@@ -159,22 +177,29 @@ public final class Resources {
                     template.priority()));
       }
     }
-    checkStreamsKeepTemplates(transaction.getState(), template);
   }
 
-  /** Fails if the change of {@code changed} left one of its streams without a stream template. */
-  private static void checkStreamsKeepTemplates(ClusterState state, IndexTemplate changed) {
-    List<IndexTemplate> templates = IndexTemplate.listAll(state);
-    for (StreamInfo stream : state.streams().values()) {
+  /**
+   * Fails if the change of {@code changed} took its stream template from a stream. One that a
+   * restore or a merge has renamed may have had none.
+   */
+  private static void checkStreamsKeepTemplates(
+      ClusterState before, ClusterState after, IndexTemplate changed) {
+    List<IndexTemplate> templates = IndexTemplate.listAll(after);
+    for (StreamInfo stream : after.streams().values()) {
       if (stream.getTemplate().equals(changed.name())
           || Names.matchesAny(changed.patterns(), stream.getName())) {
-        IndexTemplate template = IndexTemplate.findMatching(templates, state, stream.getName());
-        if (template == null || !template.createsStream()) {
+        if (!createsStream(IndexTemplate.findMatching(templates, after, stream.getName()))
+            && createsStream(IndexTemplate.findMatching(before, stream.getName()))) {
           throw ConvoyException.illegalArgument(
               "unable to change or remove index template [%s]: data stream [%s] would no longer match a data stream template"
                   .formatted(changed.name(), stream.getName()));
         }
       }
     }
+  }
+
+  private static boolean createsStream(@Nullable IndexTemplate template) {
+    return template != null && template.createsStream();
   }
 }

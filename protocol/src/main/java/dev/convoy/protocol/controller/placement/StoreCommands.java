@@ -19,9 +19,9 @@ import java.util.List;
  */
 public final class StoreCommands {
   public static final Duration PIN_DURATION = Duration.ofMinutes(10);
+  public static final int MAX_DAMAGED_OBJECTS = 64;
 
   private static final int MAX_PINS = 256;
-  private static final int MAX_DAMAGED_OBJECTS = 64;
 
   private StoreCommands() {}
 

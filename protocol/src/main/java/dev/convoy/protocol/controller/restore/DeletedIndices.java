@@ -114,11 +114,12 @@ public final class DeletedIndices {
    * ones that have lost their copies or fill a disk.
    */
   public void removeExpiredIfDue(Transaction transaction) {
-    ClusterState state = transaction.getState();
-    if (state.detachedIndices().isEmpty()
+    if (transaction.getState().detachedIndices().isEmpty()
         || !expiryInterval.isDue(transaction.getRunningMillis())) {
       return;
     }
+    recordStoredCommits(transaction);
+    ClusterState state = transaction.getState();
     long maxDeletedMillis =
         transaction.getRunningMillis()
             - ClusterSettings.getUndeletePeriod(state.cluster()).toMillis();
@@ -163,6 +164,28 @@ public final class DeletedIndices {
           snapshot.getName(),
           lowDiskNodes);
       removeSnapshot(transaction, snapshot);
+    }
+  }
+
+  /** A snapshot that loses its copies during the verification of a commit keeps that commit. */
+  private static void recordStoredCommits(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    for (DetachedIndex detached : state.detachedIndices().values()) {
+      if (detached.getIsLocal()
+          || !DeletedSnapshot.lacksFinalCommit(detached)
+          || !DeletedSnapshot.awaitsUpload(state, detached.getIndex().getUuid())) {
+        continue;
+      }
+      DetachedIndex.Builder updated = detached.toBuilder();
+      for (ShardPlacement placement : transaction.listShards(detached.getIndex())) {
+        DetachedIndex.Shard.Builder shard = updated.getShardsBuilder(placement.getKey().getShard());
+        if (!shard.getIsFinal() && placement.getCommit().getEnd() > shard.getCommit().getEnd()) {
+          shard.setCommit(placement.getCommit());
+        }
+      }
+      if (!updated.build().equals(detached)) {
+        transaction.putDetachedIndex(updated.build());
+      }
     }
   }
 

@@ -1,16 +1,24 @@
 package dev.convoy.protocol.controller.restore;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Aliases;
+import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
+import dev.convoy.protocol.snapshot.Restore;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,6 +61,41 @@ public final class IndexCopies {
   /** Returns the streams and plain indices that have a copy of one of the indices. */
   static Set<String> listHolders(ClusterState state, Collection<Long> uuids) {
     return streamCopies(state, uuids).map(ClusterState::getAccessName).collect(Collectors.toSet());
+  }
+
+  /**
+   * Fails if the members of {@code alias} have only some generations of {@code restore}. Inside the
+   * alias the result would repeat their events, and outside it the alias would lack the others. The
+   * source's own stream is no such member: it lacks only what was deleted from it.
+   */
+  static void checkNoPartialCopy(ClusterState state, Restore restore, String alias) {
+    String sourceName = restore.indices().getFirst().getRestore().getSourceName();
+    Set<Long> sourceUuids =
+        restore.indices().stream()
+            .map(target -> target.getIndex().getSourceUuid())
+            .collect(Collectors.toSet());
+    Set<String> holders = new TreeSet<>();
+    Set<Long> heldUuids = new HashSet<>();
+    for (String member : CatalogChanges.listAliasTargets(state, alias)) {
+      StreamInfo stream = state.streams().getOrDefault(member, StreamInfo.getDefaultInstance());
+      for (long uuid : stream.getIndexUuidsList()) {
+        long sourceUuid = state.getSourceId(new ShardId(uuid, 0)).indexUuid();
+        if (sourceUuids.contains(sourceUuid)) {
+          holders.add(member);
+          heldUuids.add(sourceUuid);
+        }
+      }
+    }
+    if (!holders.isEmpty()
+        && !sourceName.isEmpty()
+        && !holders.contains(sourceName)
+        && heldUuids.size() < sourceUuids.size()) {
+      throw new ConvoyException(
+          ErrorCode.SNAPSHOT_RESTORE,
+          "cannot restore [%s] into alias [%s], whose members %s have %d of its %d generations; remove them from the alias, or set [include_aliases] to false"
+              .formatted(
+                  restore.getTargetName(), alias, holders, heldUuids.size(), sourceUuids.size()));
+    }
   }
 
   private static void keepFirstHolder(Transaction transaction, List<String> holders) {

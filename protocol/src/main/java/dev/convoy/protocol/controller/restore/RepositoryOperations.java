@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller.restore;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.AttemptReport;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.OperationOutcome;
@@ -17,6 +18,7 @@ import dev.convoy.protocol.controller.state.Transaction;
 import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.protocol.snapshot.Schedule;
 import dev.convoy.protocol.snapshot.SnapshotNames;
+import dev.convoy.protocol.store.ObjectKey;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +32,9 @@ import java.util.Locale;
  * creation --success--> removal, if it had several attempts or has a retention --success--> none
  *          --failure or abort--> removal of its own snapshot
  * </pre>
+ *
+ * <p>A removal that has stored its catalog and then fails gives way to the next operation, so that
+ * a bucket which refuses deletions still takes snapshots.
  */
 public final class RepositoryOperations {
   static final int MAX_CREATION_FAILURES = 3;
@@ -52,7 +57,12 @@ public final class RepositoryOperations {
       transaction.putRepository(updated.build());
       return "";
     }
-    if (repository.hasOperation()) {
+    long firstNumber = transaction.getPendingVersion();
+    if (running.getHasStoredCatalog()) {
+      updated.setLastFailure(describeOutcome(running, running.getFailure())).clearOperation();
+      // The new operation counts as a later attempt, and therefore ends with a scan for garbage.
+      firstNumber = running.getNumber();
+    } else if (repository.hasOperation()) {
       throw createConcurrencyError(repository);
     }
     RunningClock.storeTime(transaction);
@@ -60,7 +70,7 @@ public final class RepositoryOperations {
         updated
             .getOperationBuilder()
             .setId(request.getId())
-            .setFirstNumber(transaction.getPendingVersion())
+            .setFirstNumber(firstNumber)
             .setStartMillis(transaction.getNowMillis())
             .setStartRunningMillis(transaction.getRunningMillis());
     switch (request.getKindCase()) {
@@ -103,11 +113,7 @@ public final class RepositoryOperations {
     }
     SnapshotRepository.Builder updated = repository.toBuilder();
     switch (report.getKindCase()) {
-      case PROGRESS ->
-          updated
-              .getOperationBuilder()
-              .setTotalShardCount(report.getProgress().getTotalShardCount())
-              .setStoredShardCount(report.getProgress().getStoredShardCount());
+      case PROGRESS -> recordProgress(updated.getOperationBuilder(), report.getProgress());
       case SUCCESS -> recordSuccess(transaction, updated, report.getSuccess());
       case FAILURE -> recordFailure(transaction, updated, report.getFailure());
       case ENDED_LATE, KIND_NOT_SET ->
@@ -130,7 +136,9 @@ public final class RepositoryOperations {
             && tryStartAttempt(transaction, updated.getOperationBuilder())) {
           transaction.putRepository(updated.build());
         }
-      } else if (!listWorkers(transaction).isEmpty()) {
+      }
+      if ((!repository.hasOperation() || repository.getOperation().getHasStoredCatalog())
+          && !listWorkers(transaction).isEmpty()) {
         repository.getPoliciesMap().entrySet().stream()
             .filter(
                 policy ->
@@ -189,6 +197,18 @@ public final class RepositoryOperations {
             .build());
   }
 
+  /** Failures count only since the last time that an attempt got further than those before it. */
+  private static void recordProgress(
+      RepositoryOperation.Builder operation, AttemptReport.Progress progress) {
+    operation.setTotalShardCount(progress.getTotalShardCount());
+    if (progress.getStoredShardCount() > operation.getStoredShardCount()) {
+      operation
+          .setStoredShardCount(progress.getStoredShardCount())
+          .clearFailureCount()
+          .clearFailure();
+    }
+  }
+
   private static void recordSuccess(
       Transaction transaction,
       SnapshotRepository.Builder repository,
@@ -227,6 +247,15 @@ public final class RepositoryOperations {
       AttemptReport.Failure failure) {
     RepositoryOperation.Builder operation = repository.getOperationBuilder();
     operation.setFailureCount(operation.getFailureCount() + 1).setFailure(failure.getReason());
+    ObjectKey catalogKey = ObjectKey.tryParse(failure.getCatalogKey());
+    if (catalogKey != null) {
+      repository.setCatalogKey(failure.getCatalogKey());
+      if (operation.hasRemoval()
+          && catalogKey.generation() == operation.getNumber()
+          && Capability.REPLACEABLE_REMOVALS.isActive(transaction.getCluster())) {
+        operation.setHasStoredCatalog(true);
+      }
+    }
     if (operation.hasCreation()
         && (failure.getIsPermanent() || operation.getFailureCount() >= MAX_CREATION_FAILURES)) {
       abandonCreation(transaction, repository, failure.getReason());

@@ -25,7 +25,6 @@ import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.merge.RestoredConflicts;
 import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.state.Transaction;
-import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,11 +162,24 @@ public final class RestoredIndices {
     return index.setCreatedByRecovery(source.getCreatedByRecovery()).build();
   }
 
-  /** Returns the latest epoch of a snapshot from a repository, and 0 for one of this cluster's. */
+  /**
+   * Returns an epoch that no restored operation exceeds. Even this cluster's own snapshot can be
+   * from a later one, because a join lowers the epoch.
+   */
   static long findMaxEpoch(Restore restore) {
-    return restore.getRepository().equals(DeletedSnapshot.REPOSITORY)
-        ? 0
-        : streamBranches(restore).mapToLong(Branch::epoch).max().orElse(0);
+    // A commit of the first release has no marks, but its index has the epoch of its last role.
+    LongStream unmarkedEpochs =
+        restore.indices().stream()
+            .filter(
+                target ->
+                    target.getShardsList().stream()
+                        .map(DetachedIndex.Shard::getCommit)
+                        .anyMatch(commit -> commit.getEnd() > 0 && !commit.hasMarks()))
+            .map(DetachedIndex::getIndex)
+            .mapToLong(index -> Math.max(index.getRoleEpoch(), index.getOrigin().getEpoch()));
+    return LongStream.concat(streamBranches(restore).mapToLong(Branch::epoch), unmarkedEpochs)
+        .max()
+        .orElse(0);
   }
 
   private static Stream<Branch> streamBranches(Restore restore) {

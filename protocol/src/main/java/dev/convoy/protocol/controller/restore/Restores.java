@@ -7,6 +7,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.FailRestore;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RestoredCommits;
 import dev.convoy.model.proto.StartRestore;
 import dev.convoy.protocol.controller.catalog.BackingIndexNames;
@@ -152,6 +153,9 @@ public final class Restores {
   private static List<DetachedIndex> listStoredSources(
       Transaction transaction, StartRestore request) {
     var _ = Repositories.getRepository(transaction.getState(), request.getRepository());
+    if (transaction.getState().nodes().values().stream().noneMatch(NodeInfo::getHasObjectStore)) {
+      throw createRestoreError("a restore from a repository needs a data node with [object_store]");
+    }
     int level = FeatureLevel.getActiveNumber(transaction.getCluster());
     if (request.getSourceCluster().getFeatureLevel() > level) {
       throw createRestoreError(
@@ -175,6 +179,7 @@ public final class Restores {
                 ? DeletedSnapshot.REPOSITORY
                 : request.getRepository())
         .setSnapshotIndexUuid(index.getUuid())
+        .setSourceName(ClusterState.getAccessName(index))
         .setGeneration(transaction.getPendingVersion());
     target
         .getShardsBuilderList()
@@ -273,6 +278,7 @@ public final class Restores {
             "alias [%s] is now the name of a stream or index; set [include_aliases] to false"
                 .formatted(alias));
       }
+      IndexCopies.checkNoPartialCopy(transaction.getState(), restore, alias);
     }
   }
 

@@ -414,6 +414,89 @@ class RestoresTest extends TwoClusterTestCase {
         .containsExactly(unused);
   }
 
+  @Test
+  void restoredGenerationLeavesTheWritesOfAnAliasWithItsOnlyMember() {
+    home.create("events-0");
+    addAlias(home, "all", "events-0");
+    home.rollOver("events-0");
+    restoreFirstGeneration("events-0", "events-old");
+
+    assertThat(readMembers(home, "all")).containsOnlyKeys("events-0", "events-old");
+    assertThat(Aliases.findWriteTarget(home.getState(), "all")).isEqualTo("events-0");
+  }
+
+  @Test
+  void restoreIsRefusedIfItsAliasHasOnlySomeOfItsGenerations() {
+    home.create("events-0");
+    addAlias(home, "all", "events-0");
+    home.rollOver("events-0");
+    deleteStream(home, "events-0");
+    startRestore(home, "events-0", "events-1");
+    finishRestores(home);
+    restoreFirstGeneration("events-1", "events-old");
+    deleteStream(home, "events-1");
+
+    assertThatThrownBy(() -> startRestore(home, "events-0", "events-0"))
+        .hasMessageContaining("[events-old] have 1 of its 2 generations");
+  }
+
+  @Test
+  void renamedStreamLocksNoTemplate() {
+    home.create("events-0");
+    deleteStream(home, "events-0");
+    startRestore(home, "events-0", "restored");
+    finishRestores(home);
+    Resource template = home.getState().listResources(Resource.Kind.INDEX_TEMPLATE).getFirst();
+
+    home.execute(Command.newBuilder().setPutResource(template));
+    home.execute(Command.newBuilder().setDeleteResource(template));
+
+    assertThat(home.getState().listResources(Resource.Kind.INDEX_TEMPLATE)).isEmpty();
+  }
+
+  @Test
+  void overlappingTemplatesAreRefusedOnlyFromAUser() {
+    Resource.Builder template =
+        Resource.newBuilder()
+            .setKind(Resource.Kind.INDEX_TEMPLATE)
+            .setJson("{\"index_patterns\": [\"c*\"], \"priority\": 1000000}");
+    home.execute(Command.newBuilder().setPutResource(template.setName("first")));
+    Command.Builder overlapping = Command.newBuilder().setPutResource(template.setName("second"));
+    assertThatThrownBy(() -> home.execute(overlapping)).hasMessageContaining("same priority");
+
+    home.execute(overlapping.setIsRestored(true));
+    home.execute(Command.newBuilder().setPutResource(ConflictStreamName.DEFAULT_TEMPLATE));
+
+    assertThat(home.getState().listResources(Resource.Kind.INDEX_TEMPLATE))
+        .map(Resource::getName)
+        .contains("second", ConflictStreamName.NAME);
+  }
+
+  @Test
+  void undeleteOfAnUnmarkedCommitWaitsForTheEpochOfItsIndex() {
+    deleteNewIndex(home, "orders");
+    DetachedIndex.Builder deleted =
+        DeletedSnapshot.resolveName(home.getState(), "orders").indices().getFirst().toBuilder();
+    deleted.getIndexBuilder().setRoleEpoch(4);
+    home.update(transaction -> transaction.putDetachedIndex(deleted.build()));
+    startRestore(home, "orders", "orders");
+    finishRestores(home);
+
+    assertThat(home.getIndex("orders")).isNull();
+    assertThat(home.getState().cluster().getFailover().getVotedEpoch()).isEqualTo(4);
+    home.promote(5);
+    finishRestores(home);
+    assertThat(home.getIndex("orders")).isNotNull();
+  }
+
+  private void restoreFirstGeneration(String stream, String target) {
+    String generation = home.listBackingIndices(stream).getFirst();
+    home.deleteIndex(generation);
+    storeFinalCommits(home);
+    startRestore(home, generation, target);
+    finishRestores(home);
+  }
+
   /** A write on east voids the deletion, so the original index stays. */
   private void reportDeletionChecks(boolean isWritten) {
     east.getState()

@@ -6,6 +6,7 @@ import dev.convoy.server.admin.CopyReport;
 import dev.convoy.server.admin.CopyService;
 import dev.convoy.server.admin.FollowerLags;
 import dev.convoy.server.admin.HealthMonitor;
+import dev.convoy.server.admin.LocalSnapshotMonitor;
 import dev.convoy.server.admin.NodeClient;
 import dev.convoy.server.admin.NodeMetrics;
 import dev.convoy.server.admin.NodeStatisticsService;
@@ -122,7 +123,10 @@ public final class AdminModule {
   public void registerSnapshotRoutes(Router router, RepositoryClients clients) {
     var requests = new RepositoryRequests(metadata, clients, executors);
     new RepositoryEndpoints(metadata, requests).registerRoutes(router);
-    new SnapshotEndpoints(metadata, requests).registerRoutes(router);
+    var localSnapshots = new LocalSnapshotMonitor(metadata, copies);
+    localSnapshots.startRestoreChecks(
+        config.nodeName(), executors.createScheduler("local-restores"));
+    new SnapshotEndpoints(metadata, requests, localSnapshots).registerRoutes(router);
     new RestoreEndpoints(
             metadata, new HealthMonitor(metadata, copies, nodeStatistics, executors), requests)
         .registerRoutes(router);

@@ -19,6 +19,7 @@ import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.snapshot.RepositoryReader;
 import dev.convoy.server.snapshot.SnapshotBodies;
 import dev.convoy.server.snapshot.SnapshotViews;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -106,10 +107,19 @@ final class RepositoryEndpoints {
             .build();
     CompletableFuture<?> verification =
         request.getBoolean("verify", true)
-            ? requests.readRepository(repository, RepositoryReader::listSnapshots)
+            ? requests.readRepository(repository, this::verifyRepository)
             : CompletableFuture.completedFuture(false);
     return verification.thenCompose(
         _ -> submitCommand(SnapshotCommand.newBuilder().setPutRepository(repository)));
+  }
+
+  /** Fails if the repository has catalogs and none can be read, as without the permission. */
+  private RepositoryReader.Listing verifyRepository(RepositoryReader reader) throws IOException {
+    RepositoryReader.Listing listing = requests.listSnapshots(reader);
+    if (listing.snapshots().isEmpty() && !listing.failures().isEmpty()) {
+      throw new IOException(listing.failures().firstEntry().getValue());
+    }
+    return listing;
   }
 
   private RestResponse getRepositories(RestRequest request) {

@@ -71,6 +71,11 @@ final class RepositoryRequests {
         });
   }
 
+  /** Blocks, so call it within {@link #readRepository}. */
+  RepositoryReader.Listing listSnapshots(RepositoryReader reader) throws IOException {
+    return reader.listSnapshots(metadata.getState().cluster());
+  }
+
   <T> CompletableFuture<T> runBlocking(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, readers);
   }
@@ -94,6 +99,10 @@ final class RepositoryRequests {
           SnapshotRepository repository =
               Repositories.getRepository(metadata.getState(), repositoryName);
           boolean isRunning = repository.hasOperation() && repository.getOperation().getId() == id;
+          if (repository.getLastSuccess().getOperationId() == id) {
+            // The snapshot exists, whatever becomes of the removal that follows it.
+            return !isRunning || repository.getOperation().getFailureCount() > 0;
+          }
           if (failsIfAbandoned && repository.getLastFailure().getOperationId() == id) {
             throw new ConvoyException(
                 ErrorCode.REPOSITORY,

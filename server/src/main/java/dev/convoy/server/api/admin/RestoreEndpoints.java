@@ -9,6 +9,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.HealthProblem;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.model.proto.SnapshotEntry;
@@ -33,6 +34,7 @@ import dev.convoy.server.snapshot.RestoreOptions;
 import dev.convoy.server.snapshot.SnapshotViews;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,7 +71,7 @@ final class RestoreEndpoints {
         Privilege.ADMIN,
         Route.addParameters(parameters, "wait_for_completion"),
         this::restoreSnapshot);
-    router.addSynchronous("GET", "/_restore", Privilege.ADMIN, parameters, _ -> getRestores());
+    router.add("GET", "/_restore", Privilege.ADMIN, parameters, _ -> getRestores());
     router.add("DELETE", "/_restore/{id}", Privilege.ADMIN, parameters, this::cancelRestore);
   }
 
@@ -84,7 +86,9 @@ final class RestoreEndpoints {
             plan -> {
               List<Command.Builder> commands = new ArrayList<>();
               plan.globalState.forEach(
-                  resource -> commands.add(Command.newBuilder().setPutResource(resource)));
+                  resource ->
+                      commands.add(
+                          Command.newBuilder().setPutResource(resource).setIsRestored(true)));
               plan.restores.forEach(
                   restore ->
                       commands.add(
@@ -133,7 +137,7 @@ final class RestoreEndpoints {
         repository,
         reader -> {
           List<SnapshotEntry> entries =
-              SnapshotEndpoints.selectEntries(request, reader.listSnapshots());
+              SnapshotEndpoints.selectEntries(request, requests.listSnapshots(reader));
           if (entries.size() != 1) {
             throw ConvoyException.illegalArgument(
                 "[%s] must select one snapshot, but selects those with the UUIDs %s"
@@ -201,7 +205,8 @@ final class RestoreEndpoints {
         () ->
             new ConvoyException(
                 ErrorCode.REQUEST_TIMEOUT,
-                "the restore of [%s] continues after [timeout]".formatted(plan.snapshot));
+                "the restore of [%s] continues after [timeout]; see GET /_restore"
+                    .formatted(plan.snapshot));
     Predicate<Assessment> isStarted =
         assessment -> assessment.total().status() != Health.Status.RED;
     return CatalogBarrier.poll(
@@ -253,13 +258,19 @@ final class RestoreEndpoints {
     return target == null || !target.hasRestore();
   }
 
-  private RestResponse getRestores() {
-    ObjectNode response = Json.MAPPER.createObjectNode();
-    ArrayNode entries = response.putArray("restores");
-    Restore.listRestores(metadata.getState())
-        .values()
-        .forEach(restore -> entries.add(SnapshotViews.describeRestore(restore)));
-    return RestResponse.ofJson(response);
+  private CompletableFuture<RestResponse> getRestores() {
+    Collection<Restore> restores = Restore.listRestores(metadata.getState()).values();
+    CompletableFuture<List<HealthProblem>> problems =
+        restores.stream().anyMatch(Restore::isRunning)
+            ? health.collectProblems()
+            : CompletableFuture.completedFuture(List.of());
+    return problems.thenApply(
+        found -> {
+          ObjectNode response = Json.MAPPER.createObjectNode();
+          ArrayNode entries = response.putArray("restores");
+          restores.forEach(restore -> entries.add(SnapshotViews.describeRestore(restore, found)));
+          return RestResponse.ofJson(response);
+        });
   }
 
   private CompletableFuture<RestResponse> cancelRestore(RestRequest request) {

@@ -21,6 +21,7 @@ import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.protocol.snapshot.RepositoryRules;
+import dev.convoy.server.admin.LocalSnapshotMonitor;
 import dev.convoy.server.api.catalog.CatalogEndpoints;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -36,6 +37,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -49,8 +51,11 @@ final class SnapshotEndpoints {
 
   private final MetadataService metadata;
   private final RepositoryRequests requests;
+  private final LocalSnapshotMonitor localSnapshots;
 
-  SnapshotEndpoints(MetadataService metadata, RepositoryRequests requests) {
+  SnapshotEndpoints(
+      MetadataService metadata, RepositoryRequests requests, LocalSnapshotMonitor localSnapshots) {
+    this.localSnapshots = localSnapshots;
     this.metadata = metadata;
     this.requests = requests;
   }
@@ -78,13 +83,22 @@ final class SnapshotEndpoints {
   }
 
   /** Two clusters can use one name, so a snapshot is also selected by its UUID. */
-  static List<SnapshotEntry> selectEntries(RestRequest request, List<SnapshotEntry> entries) {
-    return selectByName(
-        request,
-        entries,
-        (entry, part) ->
-            part.matches(entry.getName())
-                || part.pattern().equals(ShardId.formatUuid(entry.getId())));
+  static List<SnapshotEntry> selectEntries(RestRequest request, RepositoryReader.Listing listing) {
+    try {
+      return selectByName(
+          request,
+          listing.snapshots(),
+          (entry, part) ->
+              part.matches(entry.getName())
+                  || part.pattern().equals(ShardId.formatUuid(entry.getId())));
+    } catch (ConvoyException failure) {
+      throw failure.getCode() == ErrorCode.SNAPSHOT_MISSING && !listing.failures().isEmpty()
+          ? new ConvoyException(
+              ErrorCode.REPOSITORY,
+              "%s, or is in a catalog that cannot be read: %s"
+                  .formatted(failure.getReason(), listing.failures()))
+          : failure;
+    }
   }
 
   private CompletableFuture<RestResponse> createSnapshot(RestRequest request) {
@@ -100,7 +114,8 @@ final class SnapshotEndpoints {
             .readRepository(
                 repository,
                 reader -> {
-                  RepositoryRules.checkNameIsFree(creation.getName(), reader.listSnapshots());
+                  RepositoryRules.checkNameIsFree(
+                      creation.getName(), requests.listSnapshots(reader).snapshots());
                   return IndexSelection.selectForCreation(metadata.getState(), creation);
                 })
             .thenCompose(_ -> requests.startOperation(operation));
@@ -119,7 +134,7 @@ final class SnapshotEndpoints {
                     repository,
                     reader -> {
                       SnapshotEntry created =
-                          reader.listSnapshots().stream()
+                          requests.listSnapshots(reader).snapshots().stream()
                               .filter(entry -> entry.getId() == operation.getId())
                               .findAny()
                               .orElseThrow(() -> createMissingError(request, creation.getName()));
@@ -141,11 +156,11 @@ final class SnapshotEndpoints {
     return requests.readRepository(
         repository,
         reader -> {
-          List<SnapshotEntry> selected =
-              selectEntries(request, listWithRunning(repository, reader));
+          RepositoryReader.Listing listing = listWithRunning(repository, reader);
           return formatList(
               request,
-              selected.stream()
+              listing.failures(),
+              selectEntries(request, listing).stream()
                   .map(
                       entry ->
                           entry.getRootKey().isEmpty()
@@ -168,12 +183,26 @@ final class SnapshotEndpoints {
 
   private CompletableFuture<RestResponse> getDeletedSnapshots(RestRequest request) {
     ClusterState state = metadata.getState();
-    return requests.runBlocking(
-        () ->
-            formatList(
-                request,
-                selectDeleted(state, request).stream()
-                    .map(snapshot -> SnapshotViews.describeSnapshot(state, snapshot))));
+    return requests
+        .runBlocking(() -> selectDeleted(state, request))
+        .thenCompose(
+            snapshots ->
+                localSnapshots
+                    .findLosses(state, snapshots)
+                    .thenCompose(
+                        losses ->
+                            requests.runBlocking(
+                                () ->
+                                    formatList(
+                                        request,
+                                        Map.of(),
+                                        snapshots.stream()
+                                            .map(
+                                                snapshot ->
+                                                    SnapshotViews.describeSnapshot(
+                                                        state,
+                                                        snapshot,
+                                                        losses.get(snapshot.getName())))))));
   }
 
   private CompletableFuture<RestResponse> deleteSnapshots(RestRequest request) {
@@ -228,9 +257,10 @@ final class SnapshotEndpoints {
   }
 
   /** The entry of a running snapshot has no root. */
-  private static List<SnapshotEntry> listWithRunning(
+  private RepositoryReader.Listing listWithRunning(
       SnapshotRepository repository, RepositoryReader reader) throws IOException {
-    List<SnapshotEntry> entries = new ArrayList<>(reader.listSnapshots());
+    RepositoryReader.Listing stored = requests.listSnapshots(reader);
+    List<SnapshotEntry> entries = new ArrayList<>(stored.snapshots());
     RepositoryOperation operation = repository.getOperation();
     if (operation.hasCreation()) {
       entries.removeIf(entry -> entry.getId() == operation.getId());
@@ -240,7 +270,7 @@ final class SnapshotEndpoints {
               .setName(operation.getCreation().getName())
               .build());
     }
-    return entries;
+    return new RepositoryReader.Listing(entries, stored.failures());
   }
 
   /** A name selects a snapshot, or every snapshot of the stream or index that had this name. */
@@ -281,7 +311,8 @@ final class SnapshotEndpoints {
             "[%s:%s] is missing".formatted(request.getParameter("repository"), name));
   }
 
-  private static RestResponse formatList(RestRequest request, Stream<ObjectNode> views) {
+  private static RestResponse formatList(
+      RestRequest request, Map<String, String> failures, Stream<ObjectNode> views) {
     return RestResponse.generateJson(
         request,
         json -> {
@@ -289,6 +320,9 @@ final class SnapshotEndpoints {
           json.writeArrayPropertyStart("snapshots");
           views.forEach(json::writePOJO);
           json.writeEndArray();
+          if (!failures.isEmpty()) {
+            json.writePOJOProperty("failures", failures);
+          }
           json.writeEndObject();
         });
   }

@@ -1,0 +1,13 @@
+# known-18: after one lost object, every later snapshot is `SUCCESS` and cannot be restored
+
+Status: fixed
+
+- **Found by** the author of snapshots as a known gap, and shown by a model tester. Kind: lost backup. It takes one lost or corrupt object in a repository.
+- **Cause.** An unchanged shard took over the previous snapshot's commit without a request, and a changed one trusted the sizes of its chunks.
+- **Fix.** `CommitCheck` reads the manifest of every shared commit and lists its chunks. It also reads the chunks: all of them up to 1 GiB, and above that a random sample of that size. What fails is copied again.
+- **The catalog.** A corrupt one blocked the repository. Without any, the advised new registration began an empty catalog, whose next scan would have deleted every snapshot (read, not run).
+  Both are now rebuilt from the roots, which also store their operation. A root of 0.4.0 lacks that, and is listed as `PARTIAL`. A deleted snapshot whose root has stayed is listed again.
+- **What remains.** Above 1 GiB, a changed byte in an object of the right size is found only by chance. Reading all shared objects would read the whole repository in every snapshot.
+- **Cost.** Two requests per unchanged shard that has data, and up to 1 GiB of reads per snapshot. See the [measurement](../snapshot-repositories.md#measurements).
+- **Tests.** `CommitCheckTest`, `RepositoryAttemptTest.damagedCatalogIsRebuiltFromTheRoots`
+- **Script.** `system-tests/cases/snapshots/known_18_new_snapshot_shares_missing_object.py`
