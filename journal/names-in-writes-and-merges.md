@@ -48,4 +48,6 @@ If a merge makes an alias collide with a stream or an index, the alias keeps the
 | Adding an index that outlived its deletion | The usual reason for that deletion is a copy into the alias's member, so each document would be read twice |
 | Renaming an index that already hides an alias | Its gets would break at the upgrade |
 
+Where a name still lacks documents that were written to it, its reads are [incomplete](bugs/known-20-complete-read-lacks-recovered-index.md).
+
 Ids and versions stay per member, as after any swap. A delete through the alias therefore misses a document of the recovered member. Only a join by id would end that, and it needs equal routing.

@@ -9,4 +9,5 @@ Status: dismissed
   The page now states both.
 - **Correction.** For a change that was acknowledged without a group, a follower whose own index has the target's name is no holder. Changes in a group are checked as before. With this alone, the seed passes at 10fdf433.
 - **Not built.** The promotion could keep the change for the adoption. The follower does not know which index the name meant, so the change could pass to another index of that name, which would be a wrong answer.
+- **Later.** [known-22](known-22-skipped-index-loses-its-changes.md) keeps the change with its index's UUID. The correction now applies only below feature level 5.
 - **Review.** A second model, which did not write the correction, read it against docs/catalog.md and confirmed it. A related case in a group is [alias-2](alias-2-member-without-group-counts-as-holder.md).

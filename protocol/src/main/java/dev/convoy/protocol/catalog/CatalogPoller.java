@@ -365,6 +365,7 @@ public final class CatalogPoller {
               .setKnownVersion(knownVersion)
               .setKnownVersionTag(knownVersionTag)
               .setChangesOnly(position.changesOnly())
+              .setLacksGroup(!Leadership.hasGroup(state.cluster()))
               .setOffersDigests(hasFrozenIndices(state));
       if (digests != null) {
         request.setFrozenDigests(digests);

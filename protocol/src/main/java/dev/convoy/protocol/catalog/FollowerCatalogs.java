@@ -189,7 +189,8 @@ public final class FollowerCatalogs {
    * takes writes. One that merges it afterwards may already have voided a deletion by a write.
    *
    * <p>The marks of a reader that skips indices cover changes whose values it lacks. It skips none
-   * once it has the group, and has applied the snapshot that it then requests.
+   * once it has the group, and has applied the snapshot that it then requests. Its failover
+   * messages can overtake its polls, so a poll says itself if it is from before the group.
    */
   private boolean isHeldByMajority(ClusterInfo cluster, IndexOrigin origin) {
     return isHeldByMajority(
@@ -211,6 +212,7 @@ public final class FollowerCatalogs {
                     group.contains(poll.reader())
                         && !poll.reader().equals(cluster.getName())
                         && !poll.scope().isLimited()
+                        && !poll.request().getLacksGroup()
                         && poll.request().getEpoch() == epoch)
             .filter(isHolder)
             .count();

@@ -788,6 +788,25 @@ class CatalogMergeTest {
   }
 
   @Test
+  void pollFromBeforeTheGroupDoesNotCountAlthoughItArrivesLater() {
+    CommandResult result = home.execute(Command.newBuilder().setDeleteStream("events-0"));
+    east.mirror(home);
+    setGroup(home);
+    var followers = new FollowerCatalogs();
+    List<Object> outcomes = new ArrayList<>();
+    followers.waitForMajority(
+        home.getState().cluster(), result, 0, () -> outcomes.add(result), outcomes::add);
+    home.update(transaction -> followers.tick(transaction, 0));
+    CatalogRequest delayed =
+        createPoll("east", east).request().toBuilder().setLacksGroup(true).build();
+
+    followers.recordPoll(new CatalogPoll("east", FollowScope.UNLIMITED, delayed, 0));
+    home.update(transaction -> followers.tick(transaction, 0));
+
+    assertThat(outcomes).isEmpty();
+  }
+
+  @Test
   void leaderVouchesOnlyForChangesThatAMajorityHoldsWithTheReader() {
     setGroup(home);
     var followers = new FollowerCatalogs();

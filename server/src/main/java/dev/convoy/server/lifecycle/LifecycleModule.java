@@ -6,6 +6,7 @@ import dev.convoy.protocol.controller.lifecycle.LifecyclePolicies;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.rest.IndexLookup;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
@@ -61,6 +62,11 @@ public final class LifecycleModule implements Closeable {
         () -> new LifecyclePolicies(metadata.getState()).countPausedPolicies());
     monitor.addHealthCheck("lifecycle_policy", this::findPolicyProblem);
     monitor.addHealthCheck("index_template", this::findTemplateProblem);
+    monitor.addHealthCheck(
+        "split_name", () -> IndexLookup.getSplitNames(metadata.getState()).findProblem());
+    monitor.addInformationalHealthCheck(
+        "recovered_member",
+        () -> IndexLookup.getSplitNames(metadata.getState()).findRecoveredMember());
     clocks = new ClockMonitor(config, transport, metadata, monitor);
     scheduler = executors.createScheduler("clock-monitor");
     var _ =

@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.read.SplitNames;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,6 +25,9 @@ public final class IndexLookup {
   private final AtomicReferenceArray<@Nullable IndexInfo> slots;
   private volatile @Nullable Boolean hasIncompleteIndex;
   private volatile @Nullable SortedMap<String, IndexInfo> plainIndices;
+  private volatile @Nullable CachedSplitNames splitNames;
+
+  private record CachedSplitNames(Object resources, SplitNames names) {}
 
   private IndexLookup(Map<Long, IndexInfo> indices) {
     this.indices = indices;
@@ -74,6 +78,18 @@ public final class IndexLookup {
       lookup.hasIncompleteIndex = result;
     }
     return result;
+  }
+
+  /** Computed once per change of the indices or the resources. */
+  @SuppressWarnings("ReferenceEquality") // States share the map until a resource changes.
+  public static SplitNames getSplitNames(ClusterState state) {
+    IndexLookup lookup = getLookup(state);
+    CachedSplitNames cached = lookup.splitNames;
+    if (cached == null || cached.resources != state.resources()) {
+      cached = new CachedSplitNames(state.resources(), new SplitNames(state));
+      lookup.splitNames = cached;
+    }
+    return cached.names;
   }
 
   @SuppressWarnings("ReferenceEquality") // States share the map until an index changes.

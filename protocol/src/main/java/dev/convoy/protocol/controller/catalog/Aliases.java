@@ -280,17 +280,23 @@ public final class Aliases {
       String target,
       ClusterState source,
       String sourceTarget) {
-    forceTarget(
+    setMember(
         transaction,
         alias,
         target,
-        CatalogChanges.listAliasTargets(source, alias).contains(sourceTarget));
-    setWriteFlag(
-        transaction.getState(),
-        alias,
-        target,
-        findWriteFlag(source, alias, sourceTarget),
-        transaction::putResource);
+        CatalogChanges.listAliasTargets(source, alias).contains(sourceTarget),
+        findWriteFlag(source, alias, sourceTarget));
+  }
+
+  /** Sets a merged value. {@code flag} must be null unless {@code isMember}. */
+  public static void setMember(
+      Transaction transaction,
+      String alias,
+      String target,
+      boolean isMember,
+      @Nullable Boolean flag) {
+    forceTarget(transaction, alias, target, isMember);
+    setWriteFlag(transaction.getState(), alias, target, flag, transaction::putResource);
   }
 
   /** {@code flag} must be null unless {@code target} is a member. */

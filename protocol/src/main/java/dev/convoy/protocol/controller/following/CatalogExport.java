@@ -119,7 +119,7 @@ public final class CatalogExport {
           case RESOURCE -> resources.add(state.findResource(key.getResourceKind(), key.item()));
           case ALIAS -> resources.add(state.findResource(Resource.Kind.ALIAS, key.item()));
           case SETTING -> indices.add(state.findIndex(key.getIndexUuid()));
-          case DELETION, JOIN -> {}
+          case DELETION, JOIN, SKIPPED -> {}
         }
       }
     }

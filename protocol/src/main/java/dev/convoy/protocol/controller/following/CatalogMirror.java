@@ -7,7 +7,6 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.freeze.FrozenLogs;
-import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -26,11 +25,11 @@ import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.lifecycle.IndexAges;
 import dev.convoy.protocol.controller.lifecycle.RetentionGuard;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
-import dev.convoy.protocol.controller.merge.ChangeKeys;
 import dev.convoy.protocol.controller.merge.ExpiredGenerations;
 import dev.convoy.protocol.controller.merge.IndexMerges;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
+import dev.convoy.protocol.controller.merge.SkippedChanges;
 import dev.convoy.protocol.controller.placement.DiskShares;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -159,12 +158,7 @@ public final class CatalogMirror {
             .toList(),
         () -> update.getStreamsList().forEach(this::mirrorStream));
     update.getShardsList().forEach(this::mirrorPrimary);
-    // An origin without its value would later make this cluster ignore that value in a merge.
-    transaction.removeChanges(
-        update.getChangesList().stream()
-            .map(CatalogChange::getKey)
-            .filter(this::isSettingOfSkippedIndex)
-            .toList());
+    SkippedChanges.setAsideSettings(transaction, update);
     List<IndexInfo> skippedIndices =
         updatedIndices.values().stream()
             .filter(index -> findFollowedIndex(index.getUuid()) == null)
@@ -224,11 +218,6 @@ public final class CatalogMirror {
         && index.hasFollow()
         && !updatedIndices.containsKey(index.getUuid())
         && RetainedDeletions.isNeededByFollower(transaction.getState(), index, leader);
-  }
-
-  private boolean isSettingOfSkippedIndex(String changeKey) {
-    ChangeKeys.Parts key = ChangeKeys.parse(changeKey);
-    return key.type() == ChangeKeys.Type.SETTING && findFollowedIndex(key.getIndexUuid()) == null;
   }
 
   private void mirrorResources(boolean isSnapshot) {

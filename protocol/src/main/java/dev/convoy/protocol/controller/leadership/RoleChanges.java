@@ -14,6 +14,7 @@ import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.HiddenBranches;
 import dev.convoy.protocol.controller.merge.IndexMerges;
 import dev.convoy.protocol.controller.merge.MergedRetention;
+import dev.convoy.protocol.controller.merge.SkippedChanges;
 import dev.convoy.protocol.controller.merge.TailSources;
 import dev.convoy.protocol.controller.merge.UnfollowedCopies;
 import dev.convoy.protocol.controller.state.Lists;
@@ -70,6 +71,7 @@ public final class RoleChanges {
         Leadership.isLeader(transaction.getCluster()) && !change.getWasLeader();
     if (admitsLocalData) {
       CatalogChanges.recordLocalResources(transaction);
+      SkippedChanges.setAsideAliases(transaction, transaction.getState());
       Aliases.removeLocalTargets(transaction);
       MergedRetention.protectFollowedIndices(transaction);
     }

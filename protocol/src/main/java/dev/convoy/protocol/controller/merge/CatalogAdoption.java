@@ -116,6 +116,7 @@ public final class CatalogAdoption {
     mergeRevivedEntries(transaction, withRetained);
     // The settings and aliases of the adopted indices were skipped the first time.
     transaction.runMerge(() -> new ChangeMerger(transaction, source).mergeChanges(true));
+    transaction.runMerge(() -> SkippedChanges.mergeChanges(transaction, source));
     MergedWriteTargets.mergeChoices(transaction, initial, source);
     transaction.runMerge(() -> AliasCollisions.resolveCollisions(transaction, before, source));
     IndexCopies.removeRepeatedMembers(

@@ -225,6 +225,7 @@ public final class CatalogChanges {
   private static CatalogChange createChange(
       ClusterState before, ClusterState after, String key, IndexOrigin origin) {
     CatalogChange.Builder change = CatalogChange.newBuilder().setKey(key).setOrigin(origin);
+    SkippedChanges.describeValue(after, key).ifPresent(change::setValue);
     Resource.Kind kind = Resource.Kind.LIFECYCLE_POLICY;
     Resource policy = after.findResource(kind, ChangeKeys.parse(key).item());
     if (policy != null && ChangeKeys.forResource(policy).equals(key)) {

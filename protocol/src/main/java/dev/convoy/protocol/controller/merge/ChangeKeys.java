@@ -23,7 +23,9 @@ public final class ChangeKeys {
      */
     DELETION,
     /** The owner is the UUID of a joiner's index, and the item a shard. See {@link JoinRecords}. */
-    JOIN
+    JOIN,
+    /** The owner is an index UUID, and the item the key of a change. See {@link SkippedChanges}. */
+    SKIPPED
   }
 
   public record Parts(Type type, String owner, String item) {
@@ -54,7 +56,13 @@ public final class ChangeKeys {
   /** The prefix of each key of {@link #forConflictErasure}. */
   public static final String CONFLICT_ERASURE_PREFIX = forDeletion("_conflicts");
 
+  static final String SKIPPED_PREFIX = Type.SKIPPED + "/";
+
   private ChangeKeys() {}
+
+  public static String forSkipped(long indexUuid, String key) {
+    return formatKey(Type.SKIPPED, indexUuid, key);
+  }
 
   /** The record that the restored conflict entries of index {@code indexUuid} are to be erased. */
   public static String forConflictErasure(long indexUuid) {

@@ -173,7 +173,7 @@ final class ChangeMerger {
         }
         yield true;
       }
-      case JOIN -> true;
+      case JOIN, SKIPPED -> true;
       case SETTING -> copySetting(change, key.getIndexUuid(), key.item());
       case ALIAS -> {
         if (!isLaterThan(change, ChangeKeys.forDeletion(key.owner()))

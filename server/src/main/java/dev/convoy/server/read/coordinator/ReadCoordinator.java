@@ -53,14 +53,16 @@ public record ReadCoordinator(
    * An operation and the shards that it reads, in the order in which a node should read them.
    *
    * @param excludedShardCount the target's further shards, which the catalog shows to have no match
+   * @param excludedStreams the streams that have only such shards
    */
   public record Plan<R>(
       ShardRead<R> read,
       Collection<ShardId> shardIds,
       List<ShardSet> sets,
-      int excludedShardCount) {
+      int excludedShardCount,
+      List<String> excludedStreams) {
     public Plan(ShardRead<R> read, Collection<ShardId> shardIds) {
-      this(read, shardIds, List.of(), 0);
+      this(read, shardIds, List.of(), 0, List.of());
     }
 
     /** Reads every shard of {@code indices}, the last index first. */
@@ -80,7 +82,7 @@ public record ReadCoordinator(
 
     /** Returns the names of the streams and plain indices that the plan reads. */
     Set<String> listNames(ClusterState state) {
-      Set<String> names = new HashSet<>();
+      Set<String> names = new HashSet<>(excludedStreams);
       for (ShardId shardId : shardIds) {
         IndexInfo index = IndexLookup.findIndex(state, shardId.indexUuid());
         if (index != null) {
@@ -197,6 +199,12 @@ public record ReadCoordinator(
           "a merge moved the write of [min_checkpoint] to [%s], which the target omits"
               .formatted(omittedName));
     }
+    String omission = IndexLookup.getSplitNames(state).findOmission(() -> plan.listNames(state));
+    Freshness target = omission == null ? catalog : catalog.combine(new Freshness(0, false, true));
+    if (omission != null && promise.findViolation(target) != null) {
+      throw new ConvoyException(
+          ErrorCode.STALE_COPY, omission + "; read both, or see [allow_incomplete]");
+    }
     var requirements = new ReadRequirements(promise, options.requirements().pin());
     // If every copy declines, the next attempt takes any of them.
     boolean mayBeDeclined =
@@ -215,7 +223,7 @@ public record ReadCoordinator(
               if (shouldRetry(outcome, options) && mayRetry(options, budget)) {
                 return retryLater(options, planner, budget, period);
               }
-              Freshness freshness = outcome.freshness().combine(catalog);
+              Freshness freshness = outcome.freshness().combine(target);
               var completed =
                   new CompletedRead<>(
                       state,
@@ -284,7 +292,7 @@ public record ReadCoordinator(
         sets.add(remaining);
       }
     }
-    return new Plan<>(plan.read, shardIds, sets, plan.excludedShardCount);
+    return new Plan<>(plan.read, shardIds, sets, plan.excludedShardCount, plan.excludedStreams);
   }
 
   private static List<ShardTarget> listTargets(

@@ -63,6 +63,7 @@ public final class SearchPlanner {
     List<ShardId> shardIds = new ArrayList<>();
     List<ShardSet> sets = new ArrayList<>();
     int excludedShardCount = 0;
+    List<String> excludedStreams = new ArrayList<>();
     Function<String, @Nullable TimeBoundedQuery> timeBounds = createTimeBounds(request, search);
     for (IndexInfo index : wholeTargets.reversed()) {
       if (index.getStream().isEmpty()) {
@@ -75,7 +76,9 @@ public final class SearchPlanner {
         if (stream.list != null) {
           ShardSet set = stream.selectShards(stream.list, search, timeBounds);
           excludedShardCount += stream.list.targets.size() - set.countShards();
-          if (!set.isEmpty()) {
+          if (set.isEmpty()) {
+            excludedStreams.add(index.getStream());
+          } else {
             sets.add(set);
           }
         }
@@ -86,7 +89,8 @@ public final class SearchPlanner {
             SearchRead.create(search, state, mappingIndices.reversed()),
             shardIds,
             sets,
-            excludedShardCount);
+            excludedShardCount,
+            excludedStreams);
     request
         .context()
         .reserveTargets(

@@ -1,0 +1,138 @@
+package dev.convoy.protocol.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.catalog.Aliases;
+import dev.convoy.protocol.controller.catalog.BackingIndexNames;
+import dev.convoy.protocol.controller.merge.CatalogChanges;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
+import dev.convoy.protocol.controller.merge.ChangeKeys;
+import dev.convoy.protocol.controller.merge.PendingDeletions;
+import dev.convoy.protocol.controller.settings.Names;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names under which writes were acknowledged that a read of the name does not reach. A merge
+ * has moved them to a recovered name, or they went to the members of an alias that an index hides.
+ * Such a read is incomplete until an operator has copied the documents and deleted one side.
+ */
+public final class SplitNames {
+  private final List<Split> splits = new ArrayList<>();
+  private @Nullable String recoveredMember;
+
+  /**
+   * @param readTargets the streams and indices that a read of {@code name} has
+   * @param omittedTargets those that hold its other writes
+   * @param affectsReads false for a follower's local name, which never meant the leader's alias
+   */
+  private record Split(
+      String name, List<String> readTargets, List<String> omittedTargets, boolean affectsReads) {
+    String describe() {
+      return (omittedTargets.stream().allMatch(target -> Names.getOriginalName(target).equals(name))
+              ? "a merge moved documents of [%s] to %s"
+              : "[%s] hides the alias of that name, whose members are %s")
+          .formatted(name, omittedTargets);
+    }
+  }
+
+  /** Takes time in proportion to the unfrozen indices. */
+  public SplitNames(ClusterState state) {
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      IndexInfo holder = Names.findNewestIndex(state, alias.getName());
+      if (holder != null && !holder.hasPendingDeletion()) {
+        splits.add(
+            new Split(
+                alias.getName(),
+                List.of(alias.getName()),
+                Aliases.listTargets(alias),
+                holder.hasFollow() || !alias.getFollowed()));
+      }
+    }
+    for (IndexInfo index : state.unfrozenIndices().values()) {
+      if (index.getStream().isEmpty()
+          && ClusterState.isVisible(index)
+          && Names.isRecoveredName(index.getName())) {
+        addRecoveredTarget(state, index);
+      }
+    }
+    for (StreamInfo stream : state.streams().values()) {
+      if (Names.isRecoveredName(stream.getName())) {
+        IndexInfo oldest = requireNonNull(state.indices().get(stream.getIndexUuids(0)));
+        // The generations from after the rename are called after the new name.
+        if (!BackingIndexNames.parseStreamName(oldest.getName()).equals(stream.getName())) {
+          addRecoveredTarget(state, oldest);
+        }
+      }
+    }
+  }
+
+  /** Returns the description of one split name, or null if there is none. */
+  public @Nullable String findProblem() {
+    return splits.isEmpty() ? null : splits.getFirst().describe();
+  }
+
+  /** Describes a stream or index that a merge has made a member of the alias with its name. */
+  public @Nullable String findRecoveredMember() {
+    return recoveredMember == null
+        ? null
+        : "a merge added [%s] to alias [%s], whose deletes and versions apply to one member only"
+            .formatted(recoveredMember, Names.getOriginalName(recoveredMember));
+  }
+
+  /**
+   * Returns why a read is incomplete, or null if it is not.
+   *
+   * @param readNames supplies the streams and plain indices of the read
+   */
+  public @Nullable String findOmission(Supplier<Set<String>> readNames) {
+    if (splits.isEmpty()) {
+      return null;
+    }
+    Set<String> names = readNames.get();
+    return splits.stream()
+        .filter(split -> split.affectsReads && names.containsAll(split.readTargets))
+        .filter(split -> !names.containsAll(split.omittedTargets))
+        .map(Split::describe)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * The origin of {@code renamed} is that of its rename. Nothing is missing from a name that was
+   * deleted or has expired since, and a restored index was no part of the name's other index.
+   */
+  private void addRecoveredTarget(ClusterState state, IndexInfo renamed) {
+    String target = ClusterState.getAccessName(renamed);
+    String name = Names.getOriginalName(target);
+    if (renamed.getSourceUuid() != 0
+        || renamed.hasPendingDeletion()
+        || followsRename(CatalogChanges.getOrigin(state, ChangeKeys.forDeletion(name)), renamed)) {
+      return;
+    }
+    IndexInfo holder = Names.findNewestIndex(state, name);
+    Resource alias = state.findResource(Resource.Kind.ALIAS, name);
+    if (holder != null) {
+      if (holder.hasFollow() == renamed.hasFollow()
+          && !followsRename(PendingDeletions.getFirstOrigin(holder), renamed)) {
+        splits.add(new Split(name, List.of(name), List.of(target), true));
+      }
+    } else if (alias != null && Aliases.listTargets(alias).contains(target)) {
+      recoveredMember = target;
+    } else if (alias != null && !state.changes().containsKey(ChangeKeys.forAlias(name, target))) {
+      splits.add(new Split(name, Aliases.listTargets(alias), List.of(target), true));
+    }
+  }
+
+  private static boolean followsRename(IndexOrigin origin, IndexInfo renamed) {
+    return CatalogMarks.ORIGIN_ORDER.compare(origin, renamed.getOrigin()) > 0;
+  }
+}
