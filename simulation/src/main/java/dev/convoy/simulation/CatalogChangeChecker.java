@@ -12,6 +12,7 @@ import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
 import java.util.ArrayList;
@@ -262,25 +263,30 @@ final class CatalogChangeChecker {
    */
   private static boolean holdsChange(ClusterState holder, AppliedChange applied) {
     if (!Leadership.hasGroup(applied.leader())
-        && applied.records().stream().anyMatch(record -> isAliasOfLocalName(holder, record))) {
+        && applied.records().stream()
+            .anyMatch(record -> !record.hasValue() && isAliasOfLocalName(holder, record))) {
       return false;
     }
     return applied.records().stream()
         .allMatch(
             record ->
-                CatalogMarks.ORIGIN_ORDER.compare(
-                        holder
-                            .changes()
-                            .getOrDefault(record.getKey(), CatalogChange.getDefaultInstance())
-                            .getOrigin(),
-                        record.getOrigin())
-                    >= 0);
+                holdsRecord(holder, record.getKey(), record)
+                    || holdsRecord(
+                        holder,
+                        ChangeKeys.forSkipped(record.getValue().getIndexUuid(), record.getKey()),
+                        record));
+  }
+
+  private static boolean holdsRecord(ClusterState holder, String key, CatalogChange record) {
+    return CatalogMarks.ORIGIN_ORDER.compare(
+            CatalogChanges.getOrigin(holder, key), record.getOrigin())
+        >= 0;
   }
 
   /**
    * Returns whether {@code record} changes an alias member whose name the follower {@code holder}
-   * has given to an index of its own. It has then skipped the target, and cannot pass the change
-   * on.
+   * has given to an index of its own. It has then skipped the target, and can pass the change on
+   * only if it carries its value.
    */
   private static boolean isAliasOfLocalName(ClusterState holder, CatalogChange record) {
     ChangeKeys.Parts key = ChangeKeys.parse(record.getKey());

@@ -47,7 +47,10 @@ public final class CatalogSimulation {
     random = new SplittableRandom(seed);
     this.traceOutput = traceOutput;
     commands = new PolicyCommands(random.split());
-    clusters = World.REGION_NAMES.stream().map(this::createCluster).toList();
+    clusters =
+        World.REGION_NAMES.stream()
+            .map(name -> createCluster(name, "*-0", random.split()))
+            .toList();
   }
 
   /** Runs one seed. */
@@ -74,9 +77,9 @@ public final class CatalogSimulation {
     return new Simulation.Result(seed, failure, Map.of("region promotions", simulation.epoch - 1));
   }
 
-  private Controller createCluster(String name) {
-    Controller cluster =
-        SimulatedMappings.createController(name, ClusterState.EMPTY, random.split());
+  /** Every cluster but home follows the names that match {@code pattern}. */
+  static Controller createCluster(String name, String pattern, SplittableRandom random) {
+    Controller cluster = SimulatedMappings.createController(name, ClusterState.EMPTY, random);
     cluster.update(NOW_MILLIS, transaction -> Incarnations.beginAbove(transaction, 0));
     CommandBatch.Builder setup = CommandBatch.newBuilder();
     setup
@@ -99,7 +102,9 @@ public final class CatalogSimulation {
           .getPutResourceBuilder()
           .setKind(Resource.Kind.AUTO_FOLLOW_PATTERN)
           .setName(FollowerCommands.PATTERN_NAME)
-          .setJson("{\"remote_cluster\": \"home\", \"leader_index_patterns\": [\"*-0\"]}");
+          .setJson(
+              "{\"remote_cluster\": \"home\", \"leader_index_patterns\": [\"%s\"]}"
+                  .formatted(pattern));
     }
     cluster.execute(Command.newBuilder().setBatch(setup).build(), NOW_MILLIS);
     return cluster;
@@ -225,7 +230,7 @@ public final class CatalogSimulation {
     }
   }
 
-  private static MetadataDelta export(ClusterState state, String reader) {
+  static MetadataDelta export(ClusterState state, String reader) {
     return CatalogExport.export(ClusterState.EMPTY, state, state.toSnapshot(), reader);
   }
 }

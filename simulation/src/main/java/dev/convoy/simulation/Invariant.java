@@ -69,6 +69,11 @@ enum Invariant {
   FROZEN_LOGS_STAY,
   /** The catalog excludes a frozen generation from no search that one of its events matches. */
   FROZEN_RANGES_COVER_EVENTS,
+  /**
+   * A write goes to what its name was last made to mean, or gets a retryable status. A complete
+   * read of that name has it.
+   */
+  NAMES_REACH_THEIR_WRITES,
   /** The protocol throws no exception, including those of its own assertions. */
   NO_EXCEPTION;
 

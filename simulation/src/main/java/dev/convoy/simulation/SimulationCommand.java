@@ -41,6 +41,9 @@ public final class SimulationCommand implements Callable<Integer> {
   @Option(names = "--catalogs", description = "Simulate only the catalogs, with local policies.")
   boolean isCatalogOnly;
 
+  @Option(names = "--names", description = "Simulate only the catalogs, with writes to aliases.")
+  boolean writesByName;
+
   @Option(names = "--local", description = "Let followers unfollow, and change their patterns.")
   boolean hasLocalData;
 
@@ -97,6 +100,9 @@ public final class SimulationCommand implements Callable<Integer> {
     }
     if (freezesGenerations) {
       return FreezeSimulation.runSeed(seed, traceOutput);
+    }
+    if (writesByName) {
+      return NameSimulation.runSeed(seed, traceOutput);
     }
     if (isCatalogOnly) {
       return hasLocalData || hasReunions

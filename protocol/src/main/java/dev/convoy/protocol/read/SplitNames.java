@@ -12,7 +12,6 @@ import dev.convoy.protocol.controller.catalog.BackingIndexNames;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
-import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.settings.Names;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,21 +107,21 @@ public final class SplitNames {
 
   /**
    * The origin of {@code renamed} is that of its rename. Nothing is missing from a name that was
-   * deleted or has expired since, and a restored index was no part of the name's other index.
+   * deleted since, and a restored index was no part of the name's other index.
    */
   private void addRecoveredTarget(ClusterState state, IndexInfo renamed) {
     String target = ClusterState.getAccessName(renamed);
     String name = Names.getOriginalName(target);
+    IndexOrigin deletion = CatalogChanges.getOrigin(state, ChangeKeys.forDeletion(name));
     if (renamed.getSourceUuid() != 0
         || renamed.hasPendingDeletion()
-        || followsRename(CatalogChanges.getOrigin(state, ChangeKeys.forDeletion(name)), renamed)) {
+        || CatalogMarks.ORIGIN_ORDER.compare(deletion, renamed.getOrigin()) > 0) {
       return;
     }
     IndexInfo holder = Names.findNewestIndex(state, name);
     Resource alias = state.findResource(Resource.Kind.ALIAS, name);
     if (holder != null) {
-      if (holder.hasFollow() == renamed.hasFollow()
-          && !followsRename(PendingDeletions.getFirstOrigin(holder), renamed)) {
+      if (holder.hasFollow() == renamed.hasFollow()) {
         splits.add(new Split(name, List.of(name), List.of(target), true));
       }
     } else if (alias != null && Aliases.listTargets(alias).contains(target)) {
@@ -130,9 +129,5 @@ public final class SplitNames {
     } else if (alias != null && !state.changes().containsKey(ChangeKeys.forAlias(name, target))) {
       splits.add(new Split(name, Aliases.listTargets(alias), List.of(target), true));
     }
-  }
-
-  private static boolean followsRename(IndexOrigin origin, IndexInfo renamed) {
-    return CatalogMarks.ORIGIN_ORDER.compare(origin, renamed.getOrigin()) > 0;
   }
 }

@@ -183,7 +183,7 @@ final class WriteTarget {
   }
 
   private boolean isPending() {
-    return index == null && PendingAliases.isPending(state.cluster(), name);
+    return PendingAliases.isPending(state.cluster(), name);
   }
 
   private boolean isBackingIndexName() {

@@ -11,6 +11,7 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.UpdateAliases;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.PendingAliases;
 import java.util.List;
@@ -237,6 +238,34 @@ class AliasMergeTest extends TwoClusterTestCase {
           .startsWith(uuids.toArray(Long[]::new));
       assertThat(CatalogChanges.listAliasTargets(state, "events-0")).containsExactly(name, "first");
     }
+  }
+
+  @Test
+  void localStreamOfAMemberDoesNotAffectTheAliasOfItsName() {
+    home.putStreamTemplate("{}");
+    east.follow(home, "first");
+    east.createStreams(1);
+    addAlias(home, "events-0", "first");
+    home.update(transaction -> MemberReports.requestReport(transaction, "east"));
+
+    exchangeCatalogs(home, east);
+
+    assertThat(home.getState().cluster().getFailover().getUnadoptedClustersList()).isEmpty();
+    assertThat(CatalogChanges.listAliasTargets(home.getState(), "events-0"))
+        .containsExactly("first");
+  }
+
+  @Test
+  void laterChoiceWinsAlthoughTheMergeChangesNoMember() {
+    updateAliases(home, add("first"));
+    east.follow(home, "*");
+    updateAliases(home, remove("first"), setFlag("second", true), add("third"));
+    east.promote(2);
+    updateAliases(east, remove("first"), add("third"));
+
+    exchangeCatalogs(east, home);
+
+    assertThat(findWriteTarget(east)).isEqualTo("third");
   }
 
   @Test

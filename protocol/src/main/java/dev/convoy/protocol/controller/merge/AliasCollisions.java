@@ -1,10 +1,7 @@
 package dev.convoy.protocol.controller.merge;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.Capability;
-import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
@@ -12,6 +9,7 @@ import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Gives a name one meaning if one side of a merge has it for an alias, and the other for a stream
@@ -40,7 +38,7 @@ final class AliasCollisions {
             .ifPresent(
                 adopted -> addMember(transaction, name, ClusterState.getAccessName(adopted)));
       } else if (before.findResource(Resource.Kind.ALIAS, name) == null
-          && !Names.isUsed(source, name)
+          && listIndices(source, name).isEmpty()
           && listIndices(transaction.getState(), name).stream()
               .noneMatch(index -> wasDeleted(transaction, index))) {
         moveIntoAlias(transaction, name);
@@ -106,18 +104,21 @@ final class AliasCollisions {
     }
     String writeTarget = Aliases.findWriteTarget(transaction.getState(), alias);
     Aliases.forceTarget(transaction, alias, member, true);
-    CatalogChanges.recordOwnChange(transaction, CatalogChange.newBuilder().setKey(key));
+    CatalogChanges.recordWeakestChange(transaction, key);
     if (writeTarget != null) {
       Aliases.setWriteTarget(transaction, alias, writeTarget);
     }
   }
 
-  /** Returns the generations of the stream {@code name}, or the index of that name. */
+  /**
+   * Returns the generations of the stream {@code name}, or the index of that name. A follower
+   * reports a local stream without its generations.
+   */
   private static List<IndexInfo> listIndices(ClusterState state, String name) {
     StreamInfo stream = state.streams().get(name);
     if (stream != null) {
       return stream.getIndexUuidsList().stream()
-          .map(uuid -> requireNonNull(state.indices().get(uuid)))
+          .flatMap(uuid -> Stream.ofNullable(state.indices().get(uuid)))
           .toList();
     }
     IndexInfo index = state.indicesByName().get(name);

@@ -174,6 +174,13 @@ public final class CatalogChanges {
             .setIsAutomatic(true));
   }
 
+  /** Records a value that other leaders merge, and that yields to every change by a user. */
+  static void recordWeakestChange(Transaction transaction, String key) {
+    // Advances the marks, which is how other clusters learn that there is something to merge.
+    transaction.createOrigin();
+    transaction.putChange(CatalogChange.newBuilder().setKey(key).setOrigin(LEAST_ORIGIN).build());
+  }
+
   /** Records that a merge has selected the longer of two policies for index {@code uuid}. */
   public static void recordExtension(Transaction transaction, long uuid) {
     recordOwnChange(

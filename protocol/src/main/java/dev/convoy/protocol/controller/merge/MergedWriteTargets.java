@@ -32,27 +32,30 @@ final class MergedWriteTargets {
 
   /** Call it once the alias changes of {@code source} have been applied to {@code before}. */
   static void mergeChoices(Transaction transaction, ClusterState before, ClusterState source) {
-    for (Resource alias : listChangedAliases(transaction, before)) {
+    for (Resource alias : listAliases(transaction)) {
       ClusterState state = transaction.getState();
-      Resource remote = source.findResource(Resource.Kind.ALIAS, alias.getName());
-      SortedMap<String, @Nullable Boolean> members = Aliases.readMembers(alias);
-      if (remote != null && Aliases.readMembers(remote).equals(members)) {
-        continue;
-      }
+      String name = alias.getName();
       List<Choice> choices =
           Stream.of(before, source)
-              .map(side -> findChoice(side, alias.getName(), state))
+              .map(side -> findChoice(side, name, state))
               .filter(Objects::nonNull)
               .toList();
       // Unless both sides took writes, a user may have ended them on purpose.
       boolean mustBeWritable = choices.size() == 2;
+      if (!mustBeWritable && (hasSameMembers(before, alias) || hasSameMembers(source, alias))) {
+        continue;
+      }
+      SortedMap<String, @Nullable Boolean> members = Aliases.readMembers(alias);
       choices.stream()
           .filter(choice -> members.containsKey(choice.member))
+          .filter(choice -> compareWithRecord(state, name, choice) <= 0)
           .filter(choice -> mustBeWritable || !Boolean.FALSE.equals(members.get(choice.member)))
-          .max(Comparator.comparing(Choice::origin, CatalogMarks.ORIGIN_ORDER))
+          .max(
+              Comparator.comparing((Choice choice) -> compareWithRecord(state, name, choice) == 0)
+                  .thenComparing(Choice::origin, CatalogMarks.ORIGIN_ORDER))
           .map(Choice::member)
           .or(() -> mustBeWritable ? selectFallback(state, alias) : Optional.empty())
-          .ifPresent(member -> Aliases.setWriteTarget(transaction, alias.getName(), member));
+          .ifPresent(member -> Aliases.setWriteTarget(transaction, name, member));
     }
   }
 
@@ -61,8 +64,9 @@ final class MergedWriteTargets {
    * whose deletion precedes its choice, and so was not meant to end the alias's writes.
    */
   static void replaceDeletedTargets(Transaction transaction, ClusterState before) {
-    for (Resource alias : listChangedAliases(transaction, before)) {
-      Choice choice = findChoice(before, alias.getName(), before);
+    for (Resource alias : listAliases(transaction)) {
+      Choice choice =
+          hasSameMembers(before, alias) ? null : findChoice(before, alias.getName(), before);
       IndexInfo index = choice == null ? null : Names.findNewestIndex(before, choice.member);
       if (choice != null
           && index != null
@@ -76,12 +80,23 @@ final class MergedWriteTargets {
     }
   }
 
-  private static List<Resource> listChangedAliases(Transaction transaction, ClusterState before) {
+  private static List<Resource> listAliases(Transaction transaction) {
     return Capability.WRITE_ALIASES.isActive(transaction.getCluster())
-        ? transaction.getState().listResources(Resource.Kind.ALIAS).stream()
-            .filter(alias -> !alias.equals(before.findResource(alias.getKind(), alias.getName())))
-            .toList()
+        ? transaction.getState().listResources(Resource.Kind.ALIAS)
         : List.of();
+  }
+
+  private static boolean hasSameMembers(ClusterState side, Resource alias) {
+    Resource other = side.findResource(Resource.Kind.ALIAS, alias.getName());
+    return other != null && other.getJson().equals(alias.getJson());
+  }
+
+  /**
+   * Is positive if {@code choice} is not merged yet, and negative if a later change replaced it.
+   */
+  private static int compareWithRecord(ClusterState state, String alias, Choice choice) {
+    return CatalogMarks.ORIGIN_ORDER.compare(
+        choice.origin, CatalogChanges.getOrigin(state, ChangeKeys.forAlias(alias, choice.member)));
   }
 
   private static @Nullable Choice findChoice(ClusterState side, String name, ClusterState leader) {
