@@ -79,6 +79,9 @@ public enum Capability {
 
   /** Another operation replaces a removal of snapshots that fails to delete its objects. */
   REPLACEABLE_REMOVALS(FeatureLevel.CORRECTIONS),
+
+  /** A restored cluster takes the snapshots of its earlier UUIDs into its repository's catalog. */
+  ADOPTED_SNAPSHOTS(FeatureLevel.CORRECTIONS),
   ;
 
   private final FeatureLevel level;
