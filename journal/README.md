@@ -125,6 +125,7 @@ The [manual](../README.md#manual) describes today's.
 | [composite](composite.md) | Paged buckets, pipelines and their scripts |
 | [diagnostics](diagnostics.md) | Follower lag on the leader, tasks and the slow log |
 | [external-versions](external-versions.md) | Redelivered records, also across a failover |
+| [operation-sets](operation-sets.md) | Joining external versions by the acknowledged version of each operation |
 | [name-expressions](name-expressions.md) | Name expressions and atomic catalog requests |
 | [date-formats](date-formats.md) | Correcting date parsing without changing logged records |
 | [rsyslog-behind-a-proxy](rsyslog-behind-a-proxy.md) | Retries of a shipper that ignores the status |

@@ -5,6 +5,8 @@ the sink delivers again what the new leader lacks, in an order in which "the lat
 
 ## The rule
 
+[Operation sets](operation-sets.md) have since replaced the way in which a join finds the versions, and the first exemption of the simulator below.
+
 A join runs both logs in origin order, so it only has to repeat the version check: a later leader's put or delete is void if the other record's version would have refused it.
 The check is one method, `DocumentRecord.accepts`, for the primary, the join and the simulator.
 

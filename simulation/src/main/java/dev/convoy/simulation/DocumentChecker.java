@@ -62,7 +62,7 @@ final class DocumentChecker {
       JsonNode content,
       boolean precedesJoin,
       boolean isReplay,
-      @Nullable ExternalVersion externalVersion) {
+      VersionModel.Acknowledgement acknowledgement) {
     Operation(
         WriteItem.Type type,
         String id,
@@ -70,7 +70,11 @@ final class DocumentChecker {
         JsonNode content,
         boolean precedesJoin,
         boolean isReplay) {
-      this(type, id, origin, content, precedesJoin, isReplay, null);
+      this(type, id, origin, content, precedesJoin, isReplay, VersionModel.Acknowledgement.NONE);
+    }
+
+    @Nullable ExternalVersion externalVersion() {
+      return acknowledgement.external();
     }
   }
 
@@ -82,7 +86,7 @@ final class DocumentChecker {
       ShardId shardId, IndexInfo generation, History log, Operation operation, int number) {
     /** Returns whether this is a put or update without an external version. */
     boolean hasUnversionedValues() {
-      return !isDelete() && operation.externalVersion == null;
+      return !isDelete() && operation.externalVersion() == null;
     }
 
     boolean isDelete() {
@@ -91,12 +95,12 @@ final class DocumentChecker {
 
     @Override
     public String toString() {
-      return "%d: %s %s%s in %s at %s"
+      return "%d: %s %s %s in %s at %s"
           .formatted(
               number,
               operation.isReplay ? "replayed CREATE" : operation.type,
               operation.content,
-              operation.externalVersion == null ? "" : " " + operation.externalVersion,
+              operation.acknowledgement,
               shardId,
               log);
     }
@@ -104,16 +108,12 @@ final class DocumentChecker {
 
   /**
    * The document of an id, if any. In a stream, {@code creates} are its first one and the retries.
-   *
-   * @param version the last external version, plus 1 once its document has changed; or -1
-   * @param isVersionedPut whether the last write was a put with an external version
    */
-  private record Outcome(
-      List<ObjectNode> documents, List<Write> creates, long version, boolean isVersionedPut) {
+  private record Outcome(List<ObjectNode> documents, List<Write> creates, VersionModel versions) {
     static final Outcome ABSENT = new Outcome(List.of(), List.of());
 
     Outcome(List<ObjectNode> documents, List<Write> creates) {
-      this(documents, creates, -1, false);
+      this(documents, creates, VersionModel.EMPTY);
     }
   }
 
@@ -267,12 +267,9 @@ final class DocumentChecker {
       isCovered = isCovered.and(write -> !compactedRemovals.isErased(write.shardId, id, write.log));
     }
     boolean isVersioned =
-        writes.stream().anyMatch(write -> write.operation.externalVersion != null);
+        writes.stream().anyMatch(write -> write.operation.externalVersion() != null);
     if (isVersioned) {
-      isCovered =
-          isCovered.and(
-              write ->
-                  !mayBeReplacedByVoidedWrite(write, writes) && !isSupersededAtJoin(write, writes));
+      isCovered = isCovered.and(write -> !isSupersededAtJoin(write, writes));
     }
     Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
@@ -281,7 +278,10 @@ final class DocumentChecker {
     if (isVersioned
         && requireNonNull(writesById.get(id)).stream().noneMatch(Write::hasUnversionedValues)) {
       Invariant.CONFLICTS_ARE_RECORDED.check(
-          conflicts.stream().noneMatch(conflict -> conflict.documentId().equals(id)),
+          conflicts.stream()
+              .filter(conflict -> conflict.documentId().equals(id))
+              .allMatch(
+                  conflict -> hasVersionOfUserDelete(conflict, requireNonNull(writesById.get(id)))),
           () ->
               "id %s has a conflict entry, although versions order its puts: %s"
                   .formatted(id, writes));
@@ -290,26 +290,25 @@ final class DocumentChecker {
       checkConflicts(
           id,
           writes.reversed().stream()
-              .takeWhile(write -> write.operation.externalVersion == null)
+              .takeWhile(write -> write.operation.externalVersion() == null)
               .toList()
               .reversed());
     }
   }
 
-  /**
-   * Returns whether a later write with an external version may have replaced the unversioned values
-   * of {@code write} before a tail voided it. docs/tail-recovery.md says that they are not
-   * restored. Neither of the two has seen that tail.
-   */
-  private static boolean mayBeReplacedByVoidedWrite(Write write, List<Write> writes) {
-    int position = writes.indexOf(write);
-    return write.hasUnversionedValues()
-        && writes.subList(0, position).stream()
-            .filter(tail -> !write.log.containsWrites(tail.log))
-            .anyMatch(
-                tail ->
-                    writes.subList(position + 1, writes.size()).stream()
-                        .anyMatch(later -> mayVoid(tail, later)));
+  /** No external version orders a put behind a delete without one that has the same version. */
+  private static boolean hasVersionOfUserDelete(Conflict conflict, List<Write> writes) {
+    return writes.stream()
+        .filter(put -> put.operation.origin.equals(conflict.version()))
+        .anyMatch(
+            put ->
+                writes.stream()
+                    .filter(
+                        delete -> delete.isDelete() && delete.operation.externalVersion() == null)
+                    .anyMatch(
+                        delete ->
+                            delete.operation.acknowledgement.version()
+                                == put.operation.acknowledgement.version()));
   }
 
   /**
@@ -328,25 +327,20 @@ final class DocumentChecker {
         .allMatch(field -> field.getValue().equals(later.operation.content.get(field.getKey())));
   }
 
-  private static boolean mayVoid(Write earlier, Write later) {
-    ExternalVersion version = later.operation.externalVersion;
-    ExternalVersion earlierVersion = earlier.operation.externalVersion;
-    return version != null
-        && !later.log.containsWrites(earlier.log)
-        && (earlierVersion == null
-            ? version.allowsEqual()
-            : earlierVersion.value() >= version.value());
-  }
-
   /**
    * Returns the documents that an id may have. A write that was lost with its disks may still have
    * had an effect, through an interrupted merge.
    */
   static Set<List<ObjectNode>> listOutcomes(List<Write> writes, Predicate<Write> isCovered) {
     Set<Outcome> outcomes = Set.of(Outcome.ABSENT);
+    boolean isVersioned =
+        writes.stream().anyMatch(write -> write.operation.externalVersion() != null);
     for (Write write : writes) {
       Set<Outcome> next = new HashSet<>();
-      outcomes.forEach(outcome -> next.add(applyWrite(outcome, write)));
+      outcomes.forEach(
+          outcome ->
+              next.add(
+                  isVersioned ? applyCheckedWrite(outcome, write) : applyWrite(outcome, write)));
       if (!isCovered.test(write)) {
         next.addAll(outcomes);
       }
@@ -355,20 +349,14 @@ final class DocumentChecker {
     return outcomes.stream().map(Outcome::documents).collect(Collectors.toSet());
   }
 
-  /** The model of docs/tail-recovery.md. */
-  private static Outcome applyWrite(Outcome outcome, Write write) {
-    ExternalVersion external = write.operation.externalVersion;
-    if (external != null && external.value() < outcome.version + (external.allowsEqual() ? 0 : 1)) {
-      return outcome;
-    }
-    Outcome next = applyAcceptedWrite(outcome, write);
-    return external == null
-        ? new Outcome(
-            next.documents, next.creates, outcome.version + (outcome.isVersionedPut ? 1 : 0), false)
-        : new Outcome(next.documents, next.creates, external.value(), !write.isDelete());
+  private static Outcome applyCheckedWrite(Outcome outcome, Write write) {
+    Outcome next = outcome.versions.refuses(write.operation) ? outcome : applyWrite(outcome, write);
+    return new Outcome(
+        next.documents, next.creates, outcome.versions.addOperation(write.operation));
   }
 
-  private static Outcome applyAcceptedWrite(Outcome outcome, Write write) {
+  /** The model of docs/tail-recovery.md. */
+  private static Outcome applyWrite(Outcome outcome, Write write) {
     boolean isEvent = !write.generation.getStream().isEmpty();
     if (write.isDelete()) {
       return !isEvent || outcome.creates.stream().anyMatch(create -> deletesCopy(write, create))

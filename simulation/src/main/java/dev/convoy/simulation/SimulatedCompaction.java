@@ -31,7 +31,11 @@ final class SimulatedCompaction {
       CopyContents contents = copy.getContents();
       var view =
           new CompactionPlanner.Copy(
-              copy.shardId, contents.getCompactionStatus(), contents.getLineage(), () -> demand);
+              copy.shardId,
+              contents.getCompactionStatus(),
+              contents.getLineage(),
+              () -> demand,
+              contents::holdsRestorableValues);
       long forcedEnd =
           node.world.forcesCompactions && node.world.scheduler.sampleBoolean(0.03)
               ? copy.getAppliedEnd()

@@ -25,6 +25,7 @@ import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
 import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.merge.RecordedOperation;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.write.OutstandingTails;
@@ -223,7 +224,7 @@ final class SimulatedRecord implements MergeWriter {
               source,
               false,
               /* isReplay= */ false,
-              record.origins().findExternalVersion()));
+              findVersion(record, base)));
     }
     recordReorderedOperation(record);
     recordReorderedEventDelete(record);
@@ -298,7 +299,7 @@ final class SimulatedRecord implements MergeWriter {
             content,
             false,
             /* isReplay= */ false,
-            record.origins().findExternalVersion()));
+            findVersion(record, origin)));
   }
 
   @Override
@@ -390,6 +391,10 @@ final class SimulatedRecord implements MergeWriter {
       merged.mergeFrom(SourceObject.parse(content.toByteArray()));
       source = ByteString.copyFrom(merged.toBytes());
     }
+    List<FieldPath> paths =
+        type == WriteItem.Type.UPDATE
+            ? FieldPath.listPaths(SourceObject.parse(content.toByteArray()))
+            : List.of();
     DocumentOrigins origins =
         switch (type) {
           case CREATE, INDEX ->
@@ -400,36 +405,72 @@ final class SimulatedRecord implements MergeWriter {
                       json.has(TIMESTAMP_FIELD)
                           ? new EventVersion(origin, json.path(TIMESTAMP_FIELD).asLong())
                           : EventVersion.NONE);
-          case UPDATE ->
-              current
-                  .origins()
-                  .applyUpdate(
-                      origin, FieldPath.listPaths(SourceObject.parse(content.toByteArray())));
+          case UPDATE -> current.origins().applyUpdate(origin, paths);
           case DELETE ->
               eventRules.recordsLifetimes()
                   ? current.origins().applyEventDelete(origin)
                   : current.origins().applyDelete(origin);
         };
-    // The server starts again at 1 after a delete, which leaves the highest version unchanged. The
-    // later writes without a version never reach the next external one.
-    boolean keepsVersion =
-        current.origins().versioning() != null
-            && !(current.origins().isPut() && current.origins().findExternalVersion() != null);
-    long version = current.version() + (keepsVersion ? 0 : 1);
+    boolean isNoop =
+        type == WriteItem.Type.UPDATE
+            && current.isLive()
+            && Json.MAPPER
+                .readTree(source.toByteArray())
+                .equals(Json.MAPPER.readTree(current.source().toByteArray()));
+    // Unlike on the server, a version stands in for a sequence number, so none starts again at 1.
+    long version = current.version() + (isNoop && index.getStream().isEmpty() ? 0 : 1);
+    RecordedOperation operation =
+        RecordedOperation.createInternal(origin, selectKind(type, isNoop), version, paths);
     if (external != null) {
+      boolean isPut = type == WriteItem.Type.INDEX;
       origins =
           current
               .origins()
-              .applyVersioned(
-                  origin,
-                  type == WriteItem.Type.INDEX,
-                  external,
-                  current.origins().findFirstPut(external));
+              .applyVersioned(origin, isPut, external, current.origins().findFirstPut(external));
       version = external.value();
+      operation = RecordedOperation.createExternal(origin, isPut, external);
     }
-    changes.put(current.id(), new DocumentRecord(current.id(), origins, version, source));
+    var record = new DocumentRecord(current.id(), origins, version, source);
+    changes.put(
+        current.id(),
+        index.getStream().isEmpty()
+            ? record.withOperations(
+                current.listOperations().appendOperation(operation, current::source))
+            : record);
     operations.add(
         new DocumentChecker.Operation(
-            type, current.id(), origin, json, precedesJoin, /* isReplay= */ false, external));
+            type,
+            current.id(),
+            origin,
+            json,
+            precedesJoin,
+            /* isReplay= */ false,
+            describeVersion(operation)));
+  }
+
+  private static RecordedOperation.Kind selectKind(WriteItem.Type type, boolean isNoop) {
+    return switch (type) {
+      case CREATE, INDEX -> RecordedOperation.Kind.PUT;
+      case UPDATE -> isNoop ? RecordedOperation.Kind.NOOP : RecordedOperation.Kind.UPDATE;
+      case DELETE -> RecordedOperation.Kind.DELETE;
+    };
+  }
+
+  /** Returns the version with which a join has logged a client's write again at {@code origin}. */
+  private static VersionModel.Acknowledgement findVersion(DocumentRecord record, Origin origin) {
+    return record
+        .listOperations()
+        .streamOperations()
+        .filter(operation -> operation.origin().equals(origin))
+        .map(SimulatedRecord::describeVersion)
+        .findFirst()
+        .orElse(VersionModel.Acknowledgement.NONE);
+  }
+
+  private static VersionModel.Acknowledgement describeVersion(RecordedOperation operation) {
+    return new VersionModel.Acknowledgement(
+        operation.version(),
+        operation.findExternalVersion(),
+        operation.kind() == RecordedOperation.Kind.NOOP);
   }
 }

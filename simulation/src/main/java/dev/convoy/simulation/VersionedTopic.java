@@ -7,20 +7,20 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * A topic of keyed records that a sink writes with their offsets as external versions, and often
- * delivers again. Half of the keys have {@code external_gte}. Users delete every key without a
- * version, and also put and update half of them. The topic has a generator of its own, so that it
- * changes no other draw of a seed.
+ * A topic of keyed records that a sink writes with external versions, and often delivers again. A
+ * key's versions are 1 to 3 apart, so they meet those of the writes without a version. Half of the
+ * keys have {@code external_gte}. Users delete every key without a version, and also put and update
+ * half of them, at times without a change. The topic has a generator of its own, so that it changes
+ * no other draw of a seed.
  */
 final class VersionedTopic {
   private static final int KEY_COUNT = 24;
   private static final int MAX_REWIND = 60;
-
-  /** Leaves room for the writes without a version, each of which takes the next one. */
-  private static final long VERSION_STEP = 1_000;
+  private static final int MAX_VERSION_STEP = 3;
 
   private final SplittableRandom random;
   private final List<WriteItem> records = new ArrayList<>();
+  private final long[] lastVersions = new long[KEY_COUNT];
   private int userWriteCount;
 
   VersionedTopic(long seed) {
@@ -39,19 +39,27 @@ final class VersionedTopic {
       return delete;
     }
     if (key % 4 >= 2 && random.nextInt(3) == 0) {
+      if (random.nextInt(4) == 0) {
+        return createItem(WriteItem.Type.UPDATE, id, formatSource(lastVersions[key]));
+      }
       return createItem(
           random.nextBoolean() ? WriteItem.Type.INDEX : WriteItem.Type.UPDATE,
           id,
           "{\"a\":%d}".formatted(- ++userWriteCount));
     }
-    long version = (records.size() + 1) * VERSION_STEP;
+    lastVersions[key] += 1 + random.nextInt(1 + random.nextInt(MAX_VERSION_STEP));
+    long version = lastVersions[key];
     WriteItem write =
         random.nextInt(4) == 0
             ? delete
-            : createItem(WriteItem.Type.INDEX, id, "{\"offset\":%d}".formatted(version));
+            : createItem(WriteItem.Type.INDEX, id, formatSource(version));
     records.add(
         write.withExternalVersion(new ExternalVersion(version, /* allowsEqual= */ key % 2 == 1)));
     return records.getLast();
+  }
+
+  private static String formatSource(long version) {
+    return "{\"offset\":%d}".formatted(version);
   }
 
   private static WriteItem createItem(WriteItem.Type type, String id, String source) {

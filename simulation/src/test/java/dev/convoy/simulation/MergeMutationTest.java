@@ -12,9 +12,9 @@ class MergeMutationTest extends MutationTestCase {
     return List.of(
         new Mutation(
             "a later leader's lower external version wins",
-            "merge.RecordJoin",
-            "|| acceptsAt(other, origins, version)",
-            "|| true"),
+            "merge.VersionJoin",
+            "!version.replaces(highestVersion)",
+            "false"),
         new Mutation(
             "a leader that was not restored reorders its writes",
             "merge.ForgottenBranches",
@@ -23,13 +23,13 @@ class MergeMutationTest extends MutationTestCase {
         new Mutation(
             "a tail overrides later writes",
             "merge.PageJoin",
-            "DocumentRecord joined = RecordJoin.joinRecords(own, offered);",
-            "DocumentRecord joined = offered;"),
+            "isPlainIndex() ? joinPlainRecords(own, offered) : RecordJoin.joinRecords(own, offered);",
+            "offered;"),
         new Mutation(
             "a delete does not remove a document that is in a tail",
             "merge.PageJoin",
-            "DocumentRecord joined = RecordJoin.joinRecords(own, offered);",
-            "DocumentRecord joined = own.isLive() ? RecordJoin.joinRecords(own, offered) : offered;"),
+            "isPlainIndex() ? joinPlainRecords(own, offered) :",
+            "!own.isLive() ? offered : isPlainIndex() ? joinPlainRecords(own, offered) :"),
         new Mutation(
             "a join keeps the updates of one side only",
             "merge.RecordJoin",
@@ -38,7 +38,7 @@ class MergeMutationTest extends MutationTestCase {
         new Mutation(
             "a displaced version gets no conflict entry",
             "merge.PageJoin",
-            "conflicts.add(RecordJoin.findConflict(shardId, offered, joined, ownMarks));",
+            "conflicts.addAll(RecordJoin.listConflicts(shardId, offered, joined, ownMarks));",
             ""),
         new Mutation(
             "a delete erases no conflict entry",
@@ -58,8 +58,8 @@ class MergeMutationTest extends MutationTestCase {
         new Mutation(
             "a holder sends no tombstones",
             "merge.TailExport",
-            "!isCovered(record.origins(), covered)",
-            "record.isLive()"),
+            "records.add(record);",
+            "if (!record.isLive()) { continue; } records.add(record);"),
         new Mutation(
             "duplicates across generations stay",
             "merge.DuplicateRemoval",

@@ -7,6 +7,7 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.Origin;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.FieldPath;
+import dev.convoy.model.merge.OperationSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,7 +27,7 @@ public sealed interface MergeSection {
         }
         yield new Update(paths);
       }
-      case Joined.TYPE -> new Joined(DocumentOrigins.readFrom(input));
+      case Joined.TYPE -> new Joined(DocumentOrigins.readFrom(input), OperationSet.readFrom(input));
       case Marks.TYPE -> new Marks(HighWaterMarks.readFrom(input));
       case Reset.TYPE -> new Reset();
       case EventChange.TYPE -> new EventChange();
@@ -51,15 +52,16 @@ public sealed interface MergeSection {
     }
   }
 
-  /** A merge replaced the id's record by one with {@code origins}. */
-  record Joined(DocumentOrigins origins) implements MergeSection {
+  /** A merge replaced the id's record by one with {@code origins} and {@code operations}. */
+  record Joined(DocumentOrigins origins, OperationSet operations) implements MergeSection {
     private static final int TYPE = 1;
 
     @Override
     public void writeTo(ByteWriter output) {
-      byte[] bytes = origins.toBytes();
       output.writeByte(TYPE);
-      output.writeBytes(bytes, 0, bytes.length);
+      for (byte[] bytes : List.of(origins.toBytes(), operations.toBytes())) {
+        output.writeBytes(bytes, 0, bytes.length);
+      }
     }
   }
 

@@ -18,6 +18,8 @@ import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.Capability;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.OperationSet;
+import dev.convoy.model.merge.RecordedOperation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -282,9 +284,22 @@ final class Compactor {
     if (!records.isLastOperation(id, operation.seqNo())) {
       return Optional.empty();
     }
-    DocumentRecord record = records.findRecord(id);
-    var entry = new StoredOrigins(operation.seqNo(), id, record.version(), record.origins());
-    boolean isImplied = operation.isPlainPut() && record.origins().lastDelete().equals(Origin.NONE);
+    DocumentRecord record = records.findRecord(id, /* tracksAllOperations= */ false);
+    // A hidden index offers a refused operation again at each promotion.
+    boolean keepsOperations =
+        record.operations().streamOperations().anyMatch(RecordedOperation::isRefused)
+            && resources.isActive(Capability.SEALED_OPERATION_SETS);
+    var entry =
+        new StoredOrigins(
+            operation.seqNo(),
+            id,
+            record.version(),
+            record.origins(),
+            keepsOperations ? record.operations() : OperationSet.EMPTY);
+    boolean isImplied =
+        operation.isPlainPut()
+            && record.origins().lastDelete().equals(Origin.NONE)
+            && record.version() == operation.version();
     return isImplied ? Optional.empty() : Optional.of(entry);
   }
 

@@ -23,6 +23,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.IdPage;
+import dev.convoy.model.merge.OperationSet;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
@@ -156,16 +157,17 @@ final class RecordReader {
     }
   }
 
-  DocumentRecord findRecord(String id) {
+  /** See {@link RecordFold#applyOperations} for {@code tracksAllOperations}. */
+  DocumentRecord findRecord(String id, boolean tracksAllOperations) {
     long liveSeqNo = findSeqNo(id);
     LongStream.Builder found = LongStream.builder();
-    addUpdateChain(liveSeqNo, found);
+    addUpdateChain(liveSeqNo, tracksAllOperations, found);
     // The replaced document gives a tombstone its timestamp.
     streamTombstones(id, 0)
         .forEach(
             operation -> {
               found.add(operation.seqNo());
-              addUpdateChain(operation.replacedSeqNo(), found);
+              addUpdateChain(operation.replacedSeqNo(), tracksAllOperations, found);
             });
     long[] seqNos = found.build().sorted().toArray();
     boolean hasRow = seqNos.length > 0 && seqNos[0] < historyStart;
@@ -175,7 +177,8 @@ final class RecordReader {
             .mapToObj(this::readOperation)
             .iterator(),
         capture.getLineage(),
-        capture);
+        capture,
+        tracksAllOperations);
   }
 
   ByteString findRemovedSource(DocumentRecord removed) {
@@ -184,12 +187,46 @@ final class RecordReader {
             operation ->
                 operation.replacedSeqNo() != Operation.NO_SEQ_NO
                     && operation.readMergeSection()
-                        instanceof MergeSection.Joined(DocumentOrigins origins)
+                        instanceof MergeSection.Joined(DocumentOrigins origins, _)
                     && origins.isRemoved()
                     && origins.base().equals(removed.origins().base()))
         .findAny()
         .map(operation -> ByteString.copyFrom(readDocument(operation.replacedSeqNo()).source()))
         .orElse(ByteString.EMPTY);
+  }
+
+  boolean holdsRestorableValues(long toSeqNo) {
+    return LongStream.range(historyStart, Math.min(toSeqNo, end))
+        .mapToObj(this::readOperation)
+        .anyMatch(
+            operation ->
+                switch (operation.readMergeSection()) {
+                  case MergeSection.Joined(_, OperationSet joined) ->
+                      joined
+                          .streamOperations()
+                          .anyMatch(hidden -> !hidden.isExternal() && !hidden.values().isEmpty());
+                  case MergeSection.Versioned _ -> replacesUnversionedValues(operation);
+                  case null, default -> false;
+                });
+  }
+
+  private boolean replacesUnversionedValues(Operation operation) {
+    long seqNo = operation.replacedSeqNo();
+    if (seqNo == Operation.NO_SEQ_NO) {
+      return false;
+    }
+    if (seqNo < historyStart) {
+      StoredOrigins stored = prefix.findOrigins(Objects.requireNonNull(operation.id()));
+      return stored == null || hasUnversionedValues(stored.origins());
+    }
+    MergeSection replaced = readOperation(seqNo).readMergeSection();
+    return replaced instanceof MergeSection.Joined(DocumentOrigins origins, _)
+        ? hasUnversionedValues(origins)
+        : !(replaced instanceof MergeSection.Versioned);
+  }
+
+  private static boolean hasUnversionedValues(DocumentOrigins origins) {
+    return origins.findExternalVersion() == null || !origins.fields().isEmpty();
   }
 
   /** Returns whether no operation after {@code seqNo} has this id. */
@@ -248,7 +285,8 @@ final class RecordReader {
         row == null ? ByteString.EMPTY : ByteString.copyFrom(row.source().getBytes());
     StoredOrigins stored = prefix.findOrigins(id);
     if (stored != null) {
-      return new DocumentRecord(id, stored.origins(), stored.version(), source);
+      return new DocumentRecord(
+          id, stored.origins(), stored.version(), source, stored.operations());
     }
     if (row == null) {
       return DocumentRecord.createAbsent(id);
@@ -262,7 +300,8 @@ final class RecordReader {
         source);
   }
 
-  private void addUpdateChain(long lastSeqNo, LongStream.Builder seqNos) {
+  private void addUpdateChain(
+      long lastSeqNo, boolean followsVersionedPuts, LongStream.Builder seqNos) {
     for (long seqNo = lastSeqNo; seqNo >= 0; ) {
       seqNos.add(seqNo);
       Operation operation = seqNo < historyStart ? null : readOperation(seqNo);
@@ -270,7 +309,8 @@ final class RecordReader {
       seqNo =
           operation != null
                   && (section instanceof MergeSection.Update
-                      || section instanceof MergeSection.EventChange)
+                      || section instanceof MergeSection.EventChange
+                      || (followsVersionedPuts && section instanceof MergeSection.Versioned))
               ? operation.replacedSeqNo()
               : Operation.NO_SEQ_NO;
     }

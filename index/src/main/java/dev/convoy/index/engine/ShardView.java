@@ -232,7 +232,17 @@ final class ShardView {
 
     @Override
     public DocumentRecord findRecord(String id) {
-      return records.findRecord(id);
+      return records.findRecord(id, /* tracksAllOperations= */ false);
+    }
+
+    @Override
+    public DocumentRecord findRecordWithOperations(String id) {
+      return records.findRecord(id, /* tracksAllOperations= */ true);
+    }
+
+    @Override
+    public boolean holdsRestorableValues(long end) {
+      return records.holdsRestorableValues(end);
     }
 
     @Override

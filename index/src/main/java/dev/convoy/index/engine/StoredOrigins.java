@@ -4,6 +4,7 @@ import dev.convoy.index.document.CompressedBlock;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.OperationSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,8 +13,11 @@ import java.util.List;
  * for documents whose origins do not follow from their position.
  *
  * @param seqNo that of the id's last operation
+ * @param operations usually empty, and without values. An empty string in place of the id announces
+ *     them.
  */
-record StoredOrigins(long seqNo, String id, long version, DocumentOrigins origins) {
+record StoredOrigins(
+    long seqNo, String id, long version, DocumentOrigins origins, OperationSet operations) {
   static final int BLOCK_SIZE = 128;
 
   static byte[] encodeBlock(List<StoredOrigins> entries) {
@@ -21,6 +25,10 @@ record StoredOrigins(long seqNo, String id, long version, DocumentOrigins origin
     long previousSeqNo = 0;
     for (StoredOrigins entry : entries) {
       content.writeVarLong(entry.seqNo - previousSeqNo);
+      if (!entry.operations.isEmpty()) {
+        content.writeString("");
+        content.writeByteArray(entry.operations.toBytes());
+      }
       content.writeString(entry.id);
       content.writeVarLong(entry.version);
       byte[] origins = entry.origins.toBytes();
@@ -38,9 +46,15 @@ record StoredOrigins(long seqNo, String id, long version, DocumentOrigins origin
     for (ByteReader input = CompressedBlock.readFrom(new ByteReader(block));
         input.remaining() > 0; ) {
       seqNo += input.readVarLong();
+      String id = input.readString();
+      OperationSet operations = OperationSet.EMPTY;
+      if (id.isEmpty()) {
+        operations = OperationSet.readFrom(new ByteReader(input.readByteArray()));
+        id = input.readString();
+      }
       entries.add(
           new StoredOrigins(
-              seqNo, input.readString(), input.readVarLong(), DocumentOrigins.readFrom(input)));
+              seqNo, id, input.readVarLong(), DocumentOrigins.readFrom(input), operations));
     }
     return entries;
   }

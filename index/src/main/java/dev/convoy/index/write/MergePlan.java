@@ -12,7 +12,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.LogLineage;
-import dev.convoy.model.Origin;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.merge.DocumentOrigins;
@@ -59,6 +58,11 @@ final class MergePlan implements MergeWriter {
   }
 
   @Override
+  public DocumentRecord findRecordWithOperations(String id) {
+    return logged.findRecordWithOperations(id);
+  }
+
+  @Override
   public Branch getBranch() {
     return plan.getBranch();
   }
@@ -88,33 +92,47 @@ final class MergePlan implements MergeWriter {
     String id = record.id();
     DocumentOrigins origins = record.origins();
     StoredDocument current = findDocument(id);
-    // A later put stores no origins, so an id's deletes need an operation of their own.
-    boolean addsDelete =
-        !origins.lastDelete().equals(Origin.NONE)
-            && hasOtherDeletes(origins, findRecord(id).origins());
+    long version = selectVersion(record, current);
+    var section = new MergeSection.Joined(origins, record.operations());
+    // Erasure counts replaced documents, so the values of the operation set need to replace one.
+    boolean needsGarbage = record.operations().countValueBytes() > 0;
     byte[] source = record.source().toByteArray();
-    var section = new MergeSection.Joined(origins);
-    // A higher version than the client's would refuse that client's next write.
-    boolean isVersioned = origins.versioning() != null;
-    long version =
-        isVersioned
-            ? record.version()
-            : Math.max(record.version(), RecordPlan.computeNextVersion(current));
-    if (!record.isLive()) {
-      plan.addOperation(Kind.DELETE, id, current, null, version, section);
-    } else if (current != null
+    if (record.isLive()
+        && current != null
+        && !needsGarbage
         && Arrays.equals(current.source(), source)
-        && (!isVersioned || current.version() == version)) {
-      plan.addNoop(current, section);
-    } else {
-      ParsedDocument document = plan.parseMergedSource(source);
-      plan.addOperation(Kind.INDEX, id, current, document, version, section);
-      if (addsDelete) {
-        plan.addNoop(findDocument(id), section);
-      }
-      return document.getViolation();
+        && (origins.findExternalVersion() == null || current.version() == version)) {
+      plan.addNoop(current, Math.max(current.version(), record.version()), section);
+      return null;
     }
-    return null;
+    ParsedDocument document = record.isLive() ? plan.parseMergedSource(source) : null;
+    if (needsGarbage && current == null) {
+      plan.addOperation(
+          Kind.INDEX, id, null, plan.parseMergedSource(new byte[] {'{', '}'}), version, section);
+      current = findDocument(id);
+    }
+    plan.addOperation(
+        document == null ? Kind.DELETE : Kind.INDEX, id, current, document, version, section);
+    if (document == null) {
+      return null;
+    }
+    // A later put stores no origins, so an id's deletes need an operation of their own.
+    if (hasOtherDeletes(origins, findRecord(id).origins())) {
+      plan.addNoop(findDocument(id), section);
+    }
+    return document.getViolation();
+  }
+
+  /**
+   * A changed document gets the next version, unless a client has chosen its versions: a higher one
+   * would refuse that client's next write. So would that of a tombstone in a plain index, which can
+   * be an erasure.
+   */
+  private long selectVersion(DocumentRecord record, @Nullable StoredDocument current) {
+    return record.origins().versioning() != null
+            || (!record.isLive() && index.getStream().isEmpty())
+        ? record.version()
+        : Math.max(record.version(), RecordPlan.computeNextVersion(current));
   }
 
   @Override
@@ -154,7 +172,7 @@ final class MergePlan implements MergeWriter {
   }
 
   private static boolean hasOtherDeletes(DocumentOrigins joined, DocumentOrigins current) {
-    return joined.lastDelete().isAfter(current.lastDelete())
+    return !joined.lastDelete().equals(current.lastDelete())
         || joined.getUnversionedDelete().isAfter(current.getUnversionedDelete())
         || !joined.lifetime().firstDelete().equals(current.lifetime().firstDelete());
   }

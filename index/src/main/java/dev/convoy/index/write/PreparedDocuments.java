@@ -127,11 +127,22 @@ final class PreparedDocuments {
 
       @Override
       public DocumentRecord findRecord(String id) {
+        return applyPrepared(snapshot.findRecord(id), /* tracksAllOperations= */ false);
+      }
+
+      @Override
+      public DocumentRecord findRecordWithOperations(String id) {
+        return applyPrepared(
+            snapshot.findRecordWithOperations(id), /* tracksAllOperations= */ true);
+      }
+
+      private DocumentRecord applyPrepared(DocumentRecord record, boolean tracksAllOperations) {
         return RecordFold.applyOperations(
-            snapshot.findRecord(id),
-            operationsById.getOrDefault(id, List.of()).iterator(),
+            record,
+            operationsById.getOrDefault(record.id(), List.of()).iterator(),
             lineage,
-            encoder);
+            encoder,
+            tracksAllOperations);
       }
     };
   }

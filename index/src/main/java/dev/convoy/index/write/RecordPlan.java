@@ -193,11 +193,17 @@ final class RecordPlan {
 
   /** Adds an operation that leaves {@code document} its sequence number and version. */
   void addNoop(@Nullable StoredDocument document, @Nullable MergeSection section) {
+    addNoop(document, document == null ? 1 : document.version(), section);
+  }
+
+  /** As the other overload. It raises the version of the id's record to {@code recordVersion}. */
+  void addNoop(
+      @Nullable StoredDocument document, long recordVersion, @Nullable MergeSection section) {
     var header =
         new OperationHeader(
             Operation.Kind.NOOP,
             document == null ? null : document.id(),
-            document == null ? 1 : document.version(),
+            recordVersion,
             Operation.NO_SEQ_NO,
             section);
     operations.add(new PlannedOperation(firstSeqNo + operations.size(), header, null));

@@ -221,7 +221,8 @@ public final class InMemoryShard implements DocumentLookup {
             DocumentRecord.createAbsent(id),
             operations.stream().filter(operation -> id.equals(operation.id())).iterator(),
             lineage,
-            decoder);
+            decoder,
+            /* tracksAllOperations= */ false);
       }
 
       @Override

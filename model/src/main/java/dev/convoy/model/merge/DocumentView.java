@@ -8,4 +8,12 @@ public interface DocumentView {
 
   /** Returns the record of an explicit or generated id. */
   DocumentRecord findRecord(String id);
+
+  /**
+   * Like {@link #findRecord}, with the complete {@link OperationSet} that the join of a plain index
+   * needs. It can take time in the number of the id's writes since the last compaction.
+   */
+  default DocumentRecord findRecordWithOperations(String id) {
+    return findRecord(id);
+  }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.model.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.SourceObject;
@@ -43,6 +45,23 @@ public record FieldPath(List<String> names, boolean isEmptyObject) {
     return paths.contains(this)
         || IntStream.rangeClosed(1, names.size())
             .anyMatch(length -> paths.contains(new FieldPath(names.subList(0, length), false)));
+  }
+
+  /** Sets this path in {@code target} to the value that its update has left in {@code source}. */
+  public void copyValue(SourceObject source, SourceObject target) {
+    if (names.isEmpty()) {
+      return;
+    }
+    byte[] emptyObject = {'{', '}'};
+    if (isEmptyObject) {
+      var patch = new SourceObject();
+      patch.putValue(names, emptyObject);
+      target.mergeFrom(patch);
+    } else {
+      // An object here consists of later updates, which follow with paths of their own.
+      byte[] value = requireNonNull(source.findValue(names));
+      target.putValue(names, value[0] == '{' ? emptyObject : value);
+    }
   }
 
   /** {@code object} is null if the value at {@code names} is no object. */

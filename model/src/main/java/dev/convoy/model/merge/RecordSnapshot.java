@@ -31,4 +31,13 @@ public interface RecordSnapshot extends DocumentView, Closeable {
    * empty once the removal is compacted.
    */
   ByteString findRemovedSource(DocumentRecord removed);
+
+  /**
+   * Returns whether a compaction up to {@code end} could drop values without an external version
+   * that a write with one has replaced. A tail that refuses that write restores them. It reads the
+   * header of each operation.
+   */
+  default boolean holdsRestorableValues(long end) {
+    return false;
+  }
 }

@@ -7,7 +7,8 @@ import dev.convoy.model.Origin;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a merge must know of an id that has had an external version.
+ * The part of {@link DocumentOrigins} for an id that has had an external version. A record without
+ * an {@link OperationSet} derives one from it.
  *
  * @param base the version of the last put or delete, or null if the client gave it none
  * @param unversionedDelete the last delete without a version. It stays in effect when a merge voids

@@ -10,6 +10,7 @@ import dev.convoy.model.Quantities;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.Capability;
+import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -19,6 +20,7 @@ import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.state.DeadlineQueue;
 import dev.convoy.protocol.replication.HistoryDemand;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,9 @@ public final class CompactionPlanner {
   /** Kept until it is reached, or a follower that is slower than its leader would never compact. */
   private long targetEnd;
 
+  /** The last {@link #targetEnd} below which restorable values were found, or 0. */
+  private long restorableEnd;
+
   private final long minOfferedCount;
 
   /** The history start at which the sealing was last offered, or forced and so must not be. */
@@ -65,12 +70,17 @@ public final class CompactionPlanner {
     this.minOfferedCount = minOfferedCount;
   }
 
-  /** A started copy. {@code lineage} is not older than {@code status}. */
+  /**
+   * A started copy. {@code lineage} is not older than {@code status}.
+   *
+   * @param holdsRestorableValues see {@link RecordSnapshot#holdsRestorableValues}
+   */
   public record Copy(
       ShardId shardId,
       CompactionStatus status,
       LogLineage lineage,
-      Supplier<HistoryDemand> demand) {}
+      Supplier<HistoryDemand> demand,
+      LongPredicate holdsRestorableValues) {}
 
   /** {@code forcedEnd} is the position up to which a user has asked for a compaction, or 0. */
   public CompactionStep selectStep(ClusterState state, String nodeName, Copy copy, long forcedEnd) {
@@ -181,6 +191,9 @@ public final class CompactionPlanner {
     }
     if (targetEnd > historyStart) {
       CompactionStep step = selectCompaction(placement, copy);
+      if (step instanceof CompactionStep.Compact && mayRestoreValues(state, index, copy)) {
+        return new CompactionStep.Wait(Blocker.OUTSTANDING_TAIL);
+      }
       return step instanceof CompactionStep.Compact && copy.demand.get().isReady()
           ? requireNonNullElse(selectHandover(state, index, placement, historyStart), step)
           : step;
@@ -245,6 +258,19 @@ public final class CompactionPlanner {
       return new CompactionStep.Wait(Blocker.PINNED_COMMIT);
     }
     return new CompactionStep.Compact(targetEnd);
+  }
+
+  /** Returns whether a tail may yet need replaced values from the history below the target. */
+  private boolean mayRestoreValues(ClusterState state, IndexInfo index, Copy copy) {
+    IndexInfo visible = state.indices().getOrDefault(index.getMergedInto(), index);
+    if (!index.getStream().isEmpty()
+        || !(index.getIncomplete() || Completeness.mayLackWrites(state.cluster(), visible))) {
+      return false;
+    }
+    if (restorableEnd != targetEnd && copy.holdsRestorableValues.test(targetEnd)) {
+      restorableEnd = targetEnd;
+    }
+    return restorableEnd == targetEnd;
   }
 
   /**

@@ -36,6 +36,7 @@ public sealed interface CompactionStep {
   enum Blocker {
     COPY,
     RETENTION_LEASE,
-    PINNED_COMMIT
+    PINNED_COMMIT,
+    OUTSTANDING_TAIL
   }
 }

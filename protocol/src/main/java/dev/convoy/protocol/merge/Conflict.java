@@ -41,7 +41,7 @@ public record Conflict(
 
   /** Also depends on the id and the source, for a version whose origins are not unique. */
   static String computeKey(DocumentRecord record) {
-    return formatHash(record.toMessage().toByteArray());
+    return formatHash(record.toMessage().toBuilder().clearOperations().build().toByteArray());
   }
 
   private static String formatHash(byte[] bytes) {

@@ -6,6 +6,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.Origin;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.proto.DetachedIndex;
@@ -238,12 +239,18 @@ public final class ConflictErasure {
                     || (displaced.isRemovedDuplicate()
                         && copy.index().getStream().equals(displaced.index().getStream())
                         && copy.hasSameTimestamp(displaced)))
-        .anyMatch(copy -> hasLaterDelete(copy, displaced, version));
+        .anyMatch(copy -> hasLaterDelete(state, copy, displaced, version));
   }
 
   /** A delete in an earlier generation does not affect a document that stays in its own. */
-  private static boolean hasLaterDelete(EventCopy copy, EventCopy displaced, Origin version) {
-    Origin lastDelete = copy.record().origins().lastDelete();
+  private static boolean hasLaterDelete(
+      ClusterState state, EventCopy copy, EventCopy displaced, Origin version) {
+    DocumentOrigins origins = copy.record().origins();
+    // An outstanding tail can refuse a delete that has an external version.
+    Origin lastDelete =
+        Completeness.mayLackWrites(state.cluster(), copy.index())
+            ? origins.getUnversionedDelete()
+            : origins.lastDelete();
     if (Stream.of(copy, displaced)
         .anyMatch(side -> SeparateDeletes.fromIndex(side.index()).isSeparate(lastDelete))) {
       // The copy that logged this delete may never have had the version.

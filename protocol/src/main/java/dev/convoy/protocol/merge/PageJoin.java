@@ -8,16 +8,22 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.merge.RecordedOperation;
+import dev.convoy.model.merge.Versioning;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.merge.HiddenBranches;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,9 +116,15 @@ final class PageJoin {
         return entry.getKey();
       }
       DocumentRecord offered = entry.getValue();
-      DocumentRecord own = writer.findRecord(offered.id());
+      DocumentRecord own =
+          isPlainIndex()
+              ? writer.findRecordWithOperations(offered.id())
+              : writer.findRecord(offered.id());
       sourceBytes += own.countSourceBytes();
       if (progress == null) {
+        if (task.isFromOtherIndex() && HiddenIndexErasure.mayBeErased(offered, own, seenHere)) {
+          continue;
+        }
         awaitedSource = replayGuard.findAwaitedSource(state, own, offered);
         if (awaitedSource != null) {
           return entry.getKey();
@@ -184,25 +196,65 @@ final class PageJoin {
         offered = offered.withOrigins(DocumentOrigins.NONE);
       }
     }
-    DocumentRecord joined = RecordJoin.joinRecords(own, offered);
+    DocumentRecord joined =
+        isPlainIndex() ? joinPlainRecords(own, offered) : RecordJoin.joinRecords(own, offered);
     try {
-      conflicts.add(putIfChanged(writer, stored, joined));
+      if (isChanged(stored, joined) || addsOperation(stored, joined, wasSeenHere)) {
+        conflicts.add(putRecord(writer, joined));
+      }
       if (hasRepeatedOrigins) {
         conflicts.add(findSourceConflict(own, joined));
         conflicts.add(findSourceConflict(offered, joined));
         return;
       }
-      conflicts.add(RecordJoin.findConflict(shardId, own, joined, offeredMarks));
-      conflicts.add(RecordJoin.findConflict(shardId, offered, joined, ownMarks));
+      conflicts.addAll(RecordJoin.listConflicts(shardId, own, joined, offeredMarks));
+      conflicts.addAll(RecordJoin.listConflicts(shardId, offered, joined, ownMarks));
     } catch (ConvoyException invalid) {
       // The holder's deletes hold even though its document cannot be stored.
-      DocumentRecord remainder = RecordJoin.applyLastDelete(own, offered);
-      conflicts.add(putIfChanged(writer, own, remainder));
-      DocumentRecord rejected = RecordJoin.applyLastDelete(offered, own);
+      DocumentRecord remainder = RecordJoin.applyLastDelete(own, joined);
+      if (isChanged(own, remainder)) {
+        conflicts.add(putRecord(writer, remainder));
+      }
+      DocumentRecord rejected = RecordJoin.applyLastDelete(offered, joined);
       if (rejected.isLive()) {
         conflicts.add(Conflict.create(shardId, rejected, rejected.origins(), invalid.getReason()));
       }
     }
+  }
+
+  private boolean isPlainIndex() {
+    return ownIndex.getStream().isEmpty();
+  }
+
+  private DocumentRecord joinPlainRecords(DocumentRecord own, DocumentRecord offered) {
+    DocumentRecord joined = VersionJoin.joinRecords(own, offered);
+    DocumentOrigins origins = joined.origins();
+    // A versioning makes every holder of the record offer it, and so pass on the higher version.
+    if (origins.versioning() == null
+        && Capability.EXTERNAL_VERSIONS.isActive(state.cluster())
+        && isVersionDisplaced(joined, own, offered)) {
+      joined =
+          joined.withOrigins(origins.withVersioning(new Versioning(null, origins.lastDelete())));
+    }
+    // Only a third leader's updates can refuse a version without the lower one that it replaced.
+    return joined.operations().isEmpty() || mayJoinThirdLeader()
+        ? joined
+        : joined.withOperations(joined.operations().eraseValues(RecordedOperation::isExternal));
+  }
+
+  /** Returns whether {@code joined} has the origins of one side, and the version of the other. */
+  private static boolean isVersionDisplaced(
+      DocumentRecord joined, DocumentRecord own, DocumentRecord offered) {
+    DocumentOrigins lower = (own.version() < offered.version() ? own : offered).origins();
+    return own.version() != offered.version()
+        && lower.base().equals(joined.origins().base())
+        && lower.fields().equals(joined.origins().fields());
+  }
+
+  private boolean mayJoinThirdLeader() {
+    return ownIndex.getMergedUuidsCount() > (task.isFromOtherIndex() ? 1 : 0)
+        || EpochProofs.listUnproven(state.cluster()).stream()
+            .anyMatch(epoch -> !epoch.getLeader().equals(task.cluster()));
   }
 
   /** Compares sources, for logs whose origins do not show that one side had seen a version. */
@@ -224,7 +276,7 @@ final class PageJoin {
       DocumentRecord own,
       DocumentRecord offered,
       List<@Nullable Conflict> conflicts) {
-    ExternalVersion version = findDocumentVersion(offered);
+    ExternalVersion version = offered.findDocumentVersion();
     boolean isOrderedByVersion = version != null && own.origins().findExternalVersion() != null;
     if (version != null && !own.accepts(version)) {
       if (!isOrderedByVersion) {
@@ -255,26 +307,39 @@ final class PageJoin {
 
   /** Returns the origins of a put of a joiner's document, with its external version. */
   private static DocumentOrigins repeatPut(DocumentRecord offered, Origin origin) {
-    ExternalVersion version = findDocumentVersion(offered);
+    ExternalVersion version = offered.findDocumentVersion();
     return version == null
         ? DocumentOrigins.NONE.applyPut(origin, EventVersion.NONE)
         : DocumentOrigins.NONE.applyVersioned(origin, true, version);
   }
 
-  /** An updated document has no external version. */
-  private static @Nullable ExternalVersion findDocumentVersion(DocumentRecord record) {
-    return record.origins().fields().isEmpty() ? record.origins().findExternalVersion() : null;
+  /** The version of a displaced operation must still refuse that operation's redelivery. */
+  private boolean isChanged(DocumentRecord own, DocumentRecord joined) {
+    return !replayGuard.limitReplayedSource(state, joined).origins().equals(own.origins())
+        || (isPlainIndex() && joined.version() > own.version());
   }
 
-  private @Nullable Conflict putIfChanged(
-      MergeWriter writer, DocumentRecord own, DocumentRecord joined) {
+  /** An operation without an effect on the document can still refuse one of a later tail. */
+  private boolean addsOperation(
+      DocumentRecord own, DocumentRecord joined, Predicate<Origin> wasSeenHere) {
+    if (!isPlainIndex()) {
+      return false;
+    }
+    Set<Origin> known =
+        own.listOperations()
+            .streamOperations()
+            .map(RecordedOperation::origin)
+            .collect(Collectors.toSet());
+    return joined
+        .operations()
+        .streamOperations()
+        .map(RecordedOperation::origin)
+        .anyMatch(origin -> !known.contains(origin) && !wasSeenHere.test(origin));
+  }
+
+  private @Nullable Conflict putRecord(MergeWriter writer, DocumentRecord joined) {
     DocumentRecord result = replayGuard.limitReplayedSource(state, joined);
-    // The version of a displaced operation must still refuse that operation's redelivery.
-    boolean raisesVersion =
-        result.origins().versioning() != null && result.version() > own.version();
-    return result.origins().equals(own.origins()) && !raisesVersion
-        ? null
-        : reportViolation(result, writer.putRecord(result));
+    return reportViolation(result, writer.putRecord(result));
   }
 
   /** The entry tells users that a query on the violating field does not find {@code stored}. */

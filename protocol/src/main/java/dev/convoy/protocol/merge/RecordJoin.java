@@ -1,7 +1,5 @@
 package dev.convoy.protocol.merge;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.HighWaterMarks;
@@ -15,7 +13,6 @@ import dev.convoy.model.merge.FieldPath;
 import dev.convoy.model.merge.Lifetime;
 import dev.convoy.model.merge.Versioning;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,21 +28,17 @@ import org.jspecify.annotations.Nullable;
  * Joins two records of one id. The result is that of applying the operations of both in origin
  * order, so the join is commutative, associative and idempotent. A record whose replayed source was
  * replaced keeps that source in its {@link Lifetime}, because a later record can delete the
- * replacing version. An id that has writes with and without an external version is the exception to
- * associativity: a voided put cannot give back the unversioned values that it replaced in its own
- * log.
+ * replacing version. {@link VersionJoin} first removes the operations whose external version is
+ * refused.
  */
 final class RecordJoin {
   private RecordJoin() {}
 
   static DocumentRecord joinRecords(DocumentRecord own, DocumentRecord offered) {
-    DocumentRecord resolved = resolveRemoval(offered, own);
-    DocumentRecord first = voidRepeatedPut(own, resolved);
-    DocumentRecord second = voidRepeatedPut(resolved, own);
-    return joinAccepted(voidStaleVersion(first, second), voidStaleVersion(second, first));
+    return joinAccepted(own, resolveRemoval(offered, own));
   }
 
-  /** Joins a delete whose version is unknown, and which therefore voids no later operation. */
+  /** Joins a delete whose version is unknown. */
   static DocumentRecord applyDelete(DocumentRecord record, DocumentOrigins delete) {
     return joinAccepted(record, record.withOrigins(delete));
   }
@@ -77,97 +71,6 @@ final class RecordJoin {
         .orElse(joined);
   }
 
-  /**
-   * Moves the put of {@code side} back to the first one of its version, if {@code other} has a
-   * write without a version between them. That write raised the version, so the repetition is
-   * refused.
-   */
-  private static DocumentRecord voidRepeatedPut(DocumentRecord side, DocumentRecord other) {
-    DocumentOrigins origins = side.origins();
-    ExternalVersion version = origins.findExternalVersion();
-    Origin firstPut = version == null ? Origin.NONE : origins.findFirstPut(version);
-    DocumentOrigins written = other.origins();
-    boolean wasChanged =
-        !firstPut.equals(Origin.NONE)
-            && Stream.concat(
-                    Stream.of(
-                        written.findExternalVersion() == null
-                            ? written.base()
-                            : written.getUnversionedDelete()),
-                    written.fields().values().stream())
-                .anyMatch(write -> write.isAfter(firstPut) && origins.base().isAfter(write));
-    return wasChanged
-        ? side.withOrigins(
-            new DocumentOrigins(
-                firstPut,
-                true,
-                origins.lastDelete(),
-                origins.fields(),
-                origins.event(),
-                origins.lifetime(),
-                new Versioning(version, origins.getUnversionedDelete())))
-        : side;
-  }
-
-  /**
-   * Returns {@code side} without its last put or delete, if its leader would have refused that
-   * external version had it known {@code other}. The version of the result stays.
-   */
-  private static DocumentRecord voidStaleVersion(DocumentRecord side, DocumentRecord other) {
-    DocumentOrigins origins = side.origins();
-    ExternalVersion version = origins.findExternalVersion();
-    if (version == null
-        || !origins.base().isAfter(other.origins().base())
-        || acceptsAt(other, origins, version)) {
-      return side;
-    }
-    Origin delete = origins.getUnversionedDelete();
-    return keepUpdates(
-        side,
-        new DocumentOrigins(
-            delete,
-            false,
-            origins.lastDelete().isAfter(other.origins().base()) ? delete : origins.lastDelete(),
-            origins.fields(),
-            EventVersion.NONE,
-            origins.lifetime(),
-            new Versioning(null, delete)));
-  }
-
-  /**
-   * Returns whether {@code record} accepts the base of {@code later}. Its updates after that base
-   * had not raised its version yet, whereas an earlier update or unversioned delete had.
-   */
-  private static boolean acceptsAt(
-      DocumentRecord record, DocumentOrigins later, ExternalVersion version) {
-    DocumentOrigins origins = record.origins();
-    Collection<Origin> updates = origins.fields().values();
-    ExternalVersion base = origins.findExternalVersion();
-    // A base without an external version leaves only the record's, which later updates can raise.
-    boolean usesRecordVersion =
-        (base == null && !origins.base().equals(Origin.NONE))
-            || updates.stream().noneMatch(update -> update.isAfter(later.base()));
-    if (usesRecordVersion && !record.accepts(version)) {
-      return false;
-    }
-    boolean wasChanged =
-        later.getUnversionedDelete().isAfter(origins.base())
-            || updates.stream().anyMatch(later.base()::isAfter);
-    return base == null || version.replaces(base.value() + (origins.isPut() && wasChanged ? 1 : 0));
-  }
-
-  /**
-   * Returns the least version that {@code side} leaves in {@code joined}. A write without a version
-   * adds 1 to that of the document, also if its leader had not seen the document.
-   */
-  private static long computeMinVersion(DocumentRecord side, DocumentOrigins joined) {
-    ExternalVersion version = side.origins().findExternalVersion();
-    boolean isChanged = joined.findExternalVersion() == null || !joined.fields().isEmpty();
-    return version != null && side.origins().isPut() && isChanged
-        ? Math.max(side.version(), version.value() + 1)
-        : side.version();
-  }
-
   /** Returns {@code side} with {@code origins}, and only the values that its updates have set. */
   private static DocumentRecord keepUpdates(DocumentRecord side, DocumentOrigins origins) {
     return applyUpdates(side, origins, new SourceObject());
@@ -178,7 +81,7 @@ final class RecordJoin {
       DocumentRecord side, DocumentOrigins origins, SourceObject base) {
     if (!origins.fields().isEmpty()) {
       SourceObject source = parseSource(side);
-      origins.fields().keySet().forEach(path -> copyValue(source, path, base));
+      origins.fields().keySet().forEach(path -> path.copyValue(source, base));
     }
     return new DocumentRecord(
             side.id(), origins, side.version(), ByteString.copyFrom(base.toBytes()))
@@ -307,7 +210,7 @@ final class RecordJoin {
                       offered.origins().getUnversionedDelete()),
                   findFirstPut(base.origins(), List.of(own, offered))));
     }
-    long version = Math.max(computeMinVersion(own, origins), computeMinVersion(offered, origins));
+    long version = Math.max(own.version(), offered.version());
     return new DocumentRecord(
         own.id(), origins, version, buildSource(origins, base, List.of(own, offered)));
   }
@@ -360,29 +263,42 @@ final class RecordJoin {
         ByteString.EMPTY);
   }
 
+  /** Returns the conflicts of {@code side}, and of the values that a refusal restores in it. */
+  static List<Conflict> listConflicts(
+      ShardId shardId, DocumentRecord side, DocumentRecord joined, HighWaterMarks otherMarks) {
+    return Stream.concat(
+            Stream.of(side), Stream.ofNullable(VersionJoin.findRestoredVersion(side, joined)))
+        .flatMap(version -> Stream.ofNullable(findConflict(shardId, version, joined, otherMarks)))
+        .toList();
+  }
+
   /**
    * Returns the conflict for the versions that {@code side} has and {@code joined} lacks, or null.
-   * A version is no conflict if the other side had seen it, or a delete follows it. One with an
-   * external version conflicts only with a put that has none.
+   * A version is no conflict if the other side had seen it, if a delete follows it, or if external
+   * versions order it behind another.
    */
   static @Nullable Conflict findConflict(
       ShardId shardId, DocumentRecord side, DocumentRecord joined, HighWaterMarks otherMarks) {
     DocumentOrigins result = joined.origins();
     DocumentRecord undeleted = joinOperations(undoRevival(side, joined), createLastDelete(joined));
     DocumentOrigins origins = undeleted.origins();
+    Set<List<String>> replacedValues = listReplacedValues(undeleted, result);
     var fields = new LinkedHashMap<>(origins.fields());
     fields
         .entrySet()
         .removeIf(
             field ->
-                result.fields().entrySet().contains(field) || otherMarks.covers(field.getValue()));
+                otherMarks.covers(field.getValue())
+                    || (result.fields().entrySet().contains(field)
+                        && !replacedValues.contains(field.getKey().names())));
+    ExternalVersion version = origins.findExternalVersion();
     boolean losesBase =
         origins.isPut()
             && !otherMarks.covers(origins.base())
             && (origins.base().equals(result.base())
-                ? losesPutValue(undeleted, result)
-                : origins.findExternalVersion() == null
-                    || (result.isPut() && result.findExternalVersion() == null));
+                ? !replacedValues.isEmpty()
+                : version == null
+                    || !VersionJoin.isOrderedByVersion(origins.base(), version, joined));
     if (!losesBase && fields.isEmpty()) {
       return null;
     }
@@ -413,29 +329,37 @@ final class RecordJoin {
         : first.base().isAfter(second.base());
   }
 
-  /** Returns whether an update of the other side replaces a value that {@code side}'s base put. */
-  private static boolean losesPutValue(DocumentRecord side, DocumentOrigins result) {
+  /**
+   * Returns the names of the values of {@code side} that an update of another path replaces, either
+   * at that path or by an object above it.
+   */
+  private static Set<List<String>> listReplacedValues(DocumentRecord side, DocumentOrigins result) {
     List<FieldPath> paths =
         result.fields().keySet().stream()
             .filter(path -> !side.origins().fields().containsKey(path))
             .toList();
     if (paths.isEmpty()) {
-      return false;
+      return Set.of();
     }
     SourceObject source = parseSource(side);
-    return paths.stream().anyMatch(path -> replacesValue(source, path));
+    return paths.stream()
+        .flatMap(path -> Stream.ofNullable(findReplacedValue(source, path)))
+        .collect(Collectors.toSet());
   }
 
-  private static boolean replacesValue(SourceObject source, FieldPath path) {
+  private static @Nullable List<String> findReplacedValue(SourceObject source, FieldPath path) {
     SourceObject object = source;
-    for (String name : path.names()) {
-      SourceObject child = object.findObject(name);
+    List<String> names = path.names();
+    for (int depth = 0; depth < names.size(); depth++) {
+      SourceObject child = object.findObject(names.get(depth));
       if (child == null) {
-        return object.getMemberNames().contains(name);
+        return object.getMemberNames().contains(names.get(depth))
+            ? names.subList(0, depth + 1)
+            : null;
       }
       object = child;
     }
-    return !path.isEmptyObject();
+    return path.isEmptyObject() ? null : names;
   }
 
   private static ByteString buildSource(
@@ -450,25 +374,9 @@ final class RecordJoin {
     List<SourceObject> sources = sides.stream().map(RecordJoin::parseSource).toList();
     for (var field : origins.fields().entrySet()) {
       int side = sides.getFirst().origins().fields().entrySet().contains(field) ? 0 : 1;
-      copyValue(sources.get(side), field.getKey(), result);
+      field.getKey().copyValue(sources.get(side), result);
     }
     return ByteString.copyFrom(result.toBytes());
-  }
-
-  private static void copyValue(SourceObject source, FieldPath path, SourceObject target) {
-    if (path.names().isEmpty()) {
-      return;
-    }
-    byte[] emptyObject = {'{', '}'};
-    if (path.isEmptyObject()) {
-      var patch = new SourceObject();
-      patch.putValue(path.names(), emptyObject);
-      target.mergeFrom(patch);
-    } else {
-      // An object here consists of later updates, which follow with paths of their own.
-      byte[] value = requireNonNull(source.findValue(path.names()));
-      target.putValue(path.names(), value[0] == '{' ? emptyObject : value);
-    }
   }
 
   private static SourceObject parseSource(DocumentRecord record) {

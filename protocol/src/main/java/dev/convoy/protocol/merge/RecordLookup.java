@@ -229,7 +229,8 @@ public final class RecordLookup {
       DocumentRecord record = findRecord.apply(request.getIds(idCount++));
       sourceBytes += record.countSourceBytes();
       if (!record.origins().equals(DocumentOrigins.NONE)) {
-        response.addDocuments(record.toMessage().toBuilder().setSource(hashSource(record)));
+        response.addDocuments(
+            record.toMessage().toBuilder().setSource(hashSource(record)).clearOperations());
       }
     }
     return response.setRemainingIdCount(request.getIdsCount() - idCount);

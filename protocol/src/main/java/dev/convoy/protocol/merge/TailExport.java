@@ -13,6 +13,7 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
+import dev.convoy.model.merge.RecordedOperation;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -211,8 +212,7 @@ public final class TailExport {
       if (!visitedIds.add(operation.getValue())) {
         continue;
       }
-      DocumentRecord record = siblings.renameOrigins(snapshot.findRecord(operation.getValue()));
-      record = dropUnusedEvent(record);
+      DocumentRecord record = siblings.renameOrigins(readRecord(snapshot, operation.getValue()));
       if (record.origins().lifetime().survivorUuid() != 0) {
         // The requester may lack both copies.
         ByteString source = snapshot.findRemovedSource(snapshot.findRecord(record.id()));
@@ -220,7 +220,9 @@ public final class TailExport {
       }
       sourceBytes += record.countSourceBytes();
       // A spared version is the only sign of a dropped delete, which the requester may lack.
-      if (!isCovered(record.origins(), covered) || separateDeletes.mayBeSpared(record)) {
+      if (!isCovered(record.origins(), covered)
+          || hasUncoveredOperation(record, covered)
+          || separateDeletes.mayBeSpared(record)) {
         records.add(record);
         response.addSeqNoGaps(operation.getKey() - previousSeqNo);
         previousSeqNo = operation.getKey();
@@ -233,7 +235,7 @@ public final class TailExport {
 
   /**
    * A removal has no origin of its own, so no mark shows whether the requester has it. Neither has
-   * an external version that a later operation without one has displaced.
+   * the version of a displaced operation, once that operation is compacted.
    */
   static boolean isCovered(DocumentOrigins origins, HighWaterMarks marks) {
     if (origins.versioning() != null && origins.findExternalVersion() == null) {
@@ -242,10 +244,22 @@ public final class TailExport {
     return !origins.isRemoved() && origins.streamAllOrigins().allMatch(marks::covers);
   }
 
-  private DocumentRecord dropUnusedEvent(DocumentRecord record) {
-    return request.getIsBackingIndex()
-        ? record
-        : record.withOrigins(record.origins().withEvent(EventVersion.NONE));
+  /** An operation without an effect on the document can still refuse an external version. */
+  private static boolean hasUncoveredOperation(DocumentRecord record, HighWaterMarks marks) {
+    return !record
+        .operations()
+        .streamOperations()
+        .map(RecordedOperation::origin)
+        .allMatch(marks::covers);
+  }
+
+  /** The join of a plain index needs the operations, and no event. */
+  private DocumentRecord readRecord(RecordSnapshot snapshot, String id) {
+    if (request.getIsBackingIndex()) {
+      return snapshot.findRecord(id);
+    }
+    DocumentRecord record = snapshot.findRecordWithOperations(id);
+    return record.withOrigins(record.origins().withEvent(EventVersion.NONE));
   }
 
   private void addTimeRanges(Stream<DocumentRecord> records) {

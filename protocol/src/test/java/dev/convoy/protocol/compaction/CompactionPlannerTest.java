@@ -40,6 +40,7 @@ class CompactionPlannerTest {
   private final ShardPlacement.Builder placement =
       snapshot.addShardsBuilder().setKey(SHARD_ID.toKey()).setPrimary("a");
   private final CompactionPlanner planner = new CompactionPlanner(END);
+  private boolean holdsRestorableValues;
   private HistoryDemand demand = new HistoryDemand(true, NOBODY, NOBODY);
   private long forcedEnd;
   private long historyStart;
@@ -81,6 +82,17 @@ class CompactionPlannerTest {
     placement.clearCommitPins();
 
     lastResetEnd = 2 * END;
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
+  }
+
+  @Test
+  void compactionOfRestorableValuesWaitsUntilTheIndexIsComplete() {
+    placement.getCommitBuilder().setEnd(END);
+    snapshot.getIndicesBuilder(0).setIncomplete(true);
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
+    holdsRestorableValues = true;
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Wait(Blocker.OUTSTANDING_TAIL));
+    snapshot.getIndicesBuilder(0).setIncomplete(false);
     assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
   }
 
@@ -222,7 +234,11 @@ class CompactionPlannerTest {
             emptyOperationCount);
     var copy =
         new CompactionPlanner.Copy(
-            SHARD_ID, status, LogLineage.EMPTY.addRecord(record), () -> demand);
+            SHARD_ID,
+            status,
+            LogLineage.EMPTY.addRecord(record),
+            () -> demand,
+            _ -> holdsRestorableValues);
     return planner.selectStep(ClusterState.EMPTY.apply(snapshot.build()), node, copy, forcedEnd);
   }
 }

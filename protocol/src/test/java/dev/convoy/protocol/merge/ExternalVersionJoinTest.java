@@ -102,10 +102,10 @@ class ExternalVersionJoinTest {
   }
 
   private static DocumentRecord joinBothWays(DocumentRecord first, DocumentRecord second) {
-    DocumentRecord joined = RecordJoin.joinRecords(first, second);
-    assertThat(RecordJoin.joinRecords(second, first)).isEqualTo(joined);
-    assertThat(RecordJoin.joinRecords(joined, first)).isEqualTo(joined);
-    assertThat(RecordJoin.joinRecords(joined, second)).isEqualTo(joined);
+    DocumentRecord joined = VersionJoin.joinRecords(first, second);
+    assertThat(VersionJoin.joinRecords(second, first)).isEqualTo(joined);
+    assertThat(VersionJoin.joinRecords(joined, first)).isEqualTo(joined);
+    assertThat(VersionJoin.joinRecords(joined, second)).isEqualTo(joined);
     assertThat(DocumentRecord.fromMessage(joined.toMessage())).isEqualTo(joined);
     return joined;
   }

@@ -8,6 +8,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -21,6 +22,7 @@ import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.WriterTask;
 import dev.convoy.server.store.CommitStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -163,8 +165,20 @@ final class CopyCompaction {
     ShardIndex index = copy.getIndex();
     var view =
         new CompactionPlanner.Copy(
-            copy.getShardId(), index.getCompactionStatus(), index.getLineage(), this::readDemand);
+            copy.getShardId(),
+            index.getCompactionStatus(),
+            index.getLineage(),
+            this::readDemand,
+            this::holdsRestorableValues);
     return planner.selectStep(state, context.nodeName, view, forcedEnd);
+  }
+
+  private boolean holdsRestorableValues(long end) {
+    try (RecordSnapshot records = copy.getIndex().acquireRecords()) {
+      return records.holdsRestorableValues(end);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Returns false if the step must be repeated in a later term, as after an unfreeze. */

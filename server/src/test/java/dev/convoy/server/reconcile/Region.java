@@ -220,9 +220,17 @@ final class Region implements MergeHost, Closeable {
   }
 
   void putVersioned(String id, ExternalVersion version) {
-    var item = new WriteItem(WriteItem.Type.INDEX, id, -1, -1, "{}".getBytes(UTF_8), 0, 2);
-    List<WriteItem> items = List.of(item.withExternalVersion(version));
-    runTask((taskWriter, entry) -> taskWriter.prepare(new RequestId(1, 1), items, entry));
+    writeVersioned(WriteItem.Type.INDEX, id, "{}", version);
+  }
+
+  WriteResult writeVersioned(
+      WriteItem.Type type, String id, String source, ExternalVersion version) {
+    byte[] bytes = source.replace('\'', '"').getBytes(UTF_8);
+    List<WriteItem> items =
+        List.of(
+            new WriteItem(type, id, -1, -1, bytes, 0, bytes.length).withExternalVersion(version));
+    return runTask((taskWriter, entry) -> taskWriter.prepare(new RequestId(1, 1), items, entry))
+        .getFirst();
   }
 
   /** Logs one record with an operation for each id. */
