@@ -71,6 +71,9 @@ public enum Capability {
   /** Generations have {@code may_have_replayed_ids}, and lifetimes a replayed source. */
   LATE_TAILS(FeatureLevel.CAPABILITIES),
 
+  /** A generation that has only inherited {@code stream_was_local} can be frozen. */
+  FROZEN_JOINED_STREAMS(FeatureLevel.CORRECTIONS),
+
   /** Changes of settings and aliases carry their values, and wait for a skipped index. */
   CHANGE_VALUES(FeatureLevel.CORRECTIONS),
 

@@ -120,6 +120,7 @@ public final class FollowerCatalogs {
     ClusterInfo cluster = transaction.getCluster();
     transaction.setMirrorPredicate(
         (follower, origin) -> hasMirrored(transaction.getCluster(), follower, origin));
+    transaction.setMajorityPredicate(origin -> isHeldByMajority(transaction.getCluster(), origin));
     updateGroupPeers(transaction.getGroupPeers());
     waiters.removeIf(waiter -> completeWaiter(cluster, waiter, nowNanos));
     if (!Leadership.isLeader(cluster)) {
@@ -192,7 +193,7 @@ public final class FollowerCatalogs {
    * once it has the group, and has applied the snapshot that it then requests. Its failover
    * messages can overtake its polls, so a poll says itself if it is from before the group.
    */
-  private boolean isHeldByMajority(ClusterInfo cluster, IndexOrigin origin) {
+  private synchronized boolean isHeldByMajority(ClusterInfo cluster, IndexOrigin origin) {
     return isHeldByMajority(
         cluster,
         origin.getEpoch(),

@@ -269,7 +269,7 @@ public final class Controller {
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");
     }
     if (catalogBudget.isExceeded(command, getState())) {
-      RetainedDeletions.releaseAll(transaction);
+      RetainedDeletions.releaseAtLimit(transaction);
     }
     catalogBudget.checkGrowth(command, before, getState());
   }

@@ -20,6 +20,9 @@ public final class Freezer {
 
   private static final long SUBSCRIPTION_TIMEOUT_MILLIS = 5_000;
 
+  /** The events from before a rollover appear in the samples within this time. */
+  private static final long LAST_SAMPLE_DELAY_MILLIS = 10_000;
+
   private final Interval interval = new Interval(INTERVAL_MILLIS);
 
   public Freezer() {}
@@ -34,6 +37,11 @@ public final class Freezer {
             - ClusterSettings.getFreezeDelay(transaction.getCluster()).toMillis();
     Map<Long, Long> unfreezeTimes = transaction.getUnfreezeTimes();
     unfreezeTimes.values().removeIf(millis -> millis <= quietSinceMillis);
+    transaction
+        .getSamples()
+        .getLateWriteTimes()
+        .values()
+        .removeIf(millis -> millis <= quietSinceMillis);
     int shardCount = 0;
     for (IndexInfo index : transaction.getState().unfrozenIndices().values()) {
       if (shardCount >= MAX_SHARDS_PER_INTERVAL) {
@@ -43,12 +51,24 @@ public final class Freezer {
           && Freezes.isFreezable(transaction, index)
           && !unfreezeTimes.containsKey(index.getUuid())
           && !awaitsSubscription(transaction, index)
-          && (RunningTime.getRolledOverMillis(index) <= quietSinceMillis
-              || !isInWindow(transaction, index))) {
+          && isQuiet(transaction, index, quietSinceMillis)) {
         transaction.putIndex(FrozenLogs.closeIndex(index.toBuilder()).build());
         shardCount += index.getShardCount();
       }
     }
+  }
+
+  /** A generation that has left the window need not wait, unless it was written after its end. */
+  private static boolean isQuiet(Transaction transaction, IndexInfo index, long quietSinceMillis) {
+    long rolledOverMillis = RunningTime.getRolledOverMillis(index);
+    long writtenMillis =
+        transaction
+            .getSamples()
+            .getLateWriteTimes()
+            .getOrDefault(index.getUuid(), rolledOverMillis);
+    return writtenMillis <= quietSinceMillis
+        || (writtenMillis <= rolledOverMillis + LAST_SAMPLE_DELAY_MILLIS
+            && !isInWindow(transaction, index));
   }
 
   /**

@@ -16,7 +16,6 @@ import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.RoleChanges;
-import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.TailSources;
 import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.state.Lists;
@@ -190,7 +189,10 @@ public final class Freezes {
         && ClusterState.isVisible(index)
         && !index.getStream().isEmpty()
         && index.getOrigin().getIncarnation() != 0
-        && !CatalogChanges.wasOutsideCatalog(index)
+        && !index.getWasLocal()
+        && !index.getCreatedOutsideCatalog()
+        && (!index.getStreamWasLocal()
+            || Capability.FROZEN_JOINED_STREAMS.isActive(transaction.getCluster()))
         && !index.getFromJoiner()
         && !index.getIncomplete()
         && !index.getMayHaveDuplicates()

@@ -100,12 +100,31 @@ public final class Indices {
     }
   }
 
+  /** Fails above the limit, with a 429 if only the copies of deleted indices exceed it. */
   public static void checkShardLimit(Transaction transaction) {
+    checkLiveShardLimit(transaction);
     int limit = ClusterSettings.getMaxShardCount(transaction.getCluster());
     if (transaction.getState().shards().size() > limit) {
-      RetainedDeletions.releaseAll(transaction);
+      throw new ConvoyException(
+          ErrorCode.CATALOG_FULL,
+          ("this action would exceed [cluster.max_shards] of %d, because the copies of deleted"
+                  + " indices are kept until every possible successor knows of their deletion;"
+                  + " retry, or raise the limit")
+              .formatted(limit));
     }
-    if (transaction.getState().shards().size() > limit) {
+  }
+
+  /** Ignores the copies that are kept for a successor, which must not delay a rollover. */
+  public static void checkLiveShardLimit(Transaction transaction) {
+    int limit = ClusterSettings.getMaxShardCount(transaction.getCluster());
+    if (transaction.getState().shards().size() <= limit) {
+      return;
+    }
+    RetainedDeletions.releaseAtLimit(transaction);
+    ClusterState state = transaction.getState();
+    int retainedCount =
+        state.listDeletedIndices().stream().mapToInt(IndexInfo::getShardCount).sum();
+    if (state.shards().size() - retainedCount > limit) {
       throw new ConvoyException(
           ErrorCode.VALIDATION, "this action would exceed [cluster.max_shards] of " + limit);
     }

@@ -91,7 +91,7 @@ public final class Streams {
               : appendWriteIndex(transaction, stream, /* isFallbackAllowed= */ false);
       result.setOldIndex(writeIndex.getName()).setNewIndex(created.getName());
       if (!request.getForRecovery()) {
-        Indices.checkShardLimit(transaction);
+        Indices.checkLiveShardLimit(transaction);
       }
     } else {
       result

@@ -105,7 +105,7 @@ public final class Lifecycle {
           .computeIfAbsent(stream.getName(), _ -> new ArrayList<>())
           .add(transaction.getRunningMillis());
       Streams.appendWriteIndex(transaction, stream);
-      Indices.checkShardLimit(transaction);
+      Indices.checkLiveShardLimit(transaction);
       rolloverCount++;
     }
   }

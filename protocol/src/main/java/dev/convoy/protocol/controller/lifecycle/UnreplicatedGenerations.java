@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
@@ -45,7 +44,8 @@ public final class UnreplicatedGenerations {
         && overdueMillis < ShardExpiry.getLeasePeriodMillis(index)
         && RetainedDeletions.listPossibleSuccessors(cluster).stream()
             .anyMatch(member -> mayLackWrites(transaction, member, index))
-        && !hasLowDisk(transaction);
+        // Retention resumes before a disk is full, which would stop writes.
+        && !transaction.getTopology().hasLowDisk();
   }
 
   /**
@@ -107,11 +107,5 @@ public final class UnreplicatedGenerations {
             && hasMirroredRollover(transaction, member, index)
         ? Lag.FETCHING
         : Lag.IDLE;
-  }
-
-  /** Retention resumes before a disk is full, which would stop writes. */
-  private static boolean hasLowDisk(Transaction transaction) {
-    return transaction.getState().nodes().values().stream()
-        .anyMatch(node -> node.getAlive() && node.getDiskLevel() != NodeInfo.DiskLevel.NORMAL);
   }
 }

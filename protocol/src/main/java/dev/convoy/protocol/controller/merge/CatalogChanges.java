@@ -9,6 +9,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.catalog.Resources;
 import dev.convoy.protocol.controller.following.FollowedNames;
@@ -343,6 +344,13 @@ public final class CatalogChanges {
 
   public static boolean wasOutsideCatalog(IndexInfo index) {
     return index.getWasLocal() || index.getCreatedOutsideCatalog() || index.getStreamWasLocal();
+  }
+
+  /** Returns whether that holds for any generation of {@code stream}, frozen ones included. */
+  static boolean wasOutsideCatalog(ClusterState state, StreamInfo stream) {
+    return stream.getIndexUuidsList().stream()
+        .map(state.indexTable()::findOutline)
+        .anyMatch(outline -> outline != null && wasOutsideCatalog(outline));
   }
 
   private static void dropOldUuids(Transaction transaction, String name) {

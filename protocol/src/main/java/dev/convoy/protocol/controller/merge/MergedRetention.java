@@ -16,9 +16,7 @@ import dev.convoy.protocol.controller.lifecycle.RetentionHolds;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Selects the templates and streams whose future indices {@link RetentionGuard} protects where two
@@ -29,18 +27,12 @@ public final class MergedRetention {
   private final ClusterState holder;
   private final ClusterState merged;
   private final Map<String, Long> otherMarks;
-  private final Set<String> formerlyLocalNames;
 
   /** Selects entries of {@code holder}. */
   private MergedRetention(ClusterState holder, ClusterState merged, ClusterState other) {
     this.holder = holder;
     this.merged = merged;
     otherMarks = getMarks(other);
-    formerlyLocalNames =
-        holder.unfrozenIndices().values().stream()
-            .filter(CatalogChanges::wasOutsideCatalog)
-            .map(ClusterState::getAccessName)
-            .collect(Collectors.toSet());
   }
 
   /**
@@ -139,7 +131,7 @@ public final class MergedRetention {
   private boolean isProtectedStream(IndexInfo writeIndex) {
     StreamInfo stream = requireNonNull(holder.streams().get(writeIndex.getStream()));
     Resource template = holder.findResource(Resource.Kind.INDEX_TEMPLATE, stream.getTemplate());
-    return formerlyLocalNames.contains(stream.getName())
+    return CatalogChanges.wasOutsideCatalog(holder, stream)
         || isUnknownPolicy(getUnheldPolicyName(writeIndex))
         || (template != null && CatalogChanges.isUnknownChange(holder, template, otherMarks));
   }

@@ -124,14 +124,13 @@ public final class PendingDeletions {
         findTombstone(state, previous)
             .filter(_ -> !previous.hasPendingDeletion())
             .orElse(getFirstOrigin(previous)));
-    List<Long> uuids =
-        requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList();
-    // A frozen generation was never outside the catalog, and has no pending deletion.
-    List<IndexInfo> generations = state.listUnfrozenIndices(uuids);
-    index.setStreamWasLocal(generations.stream().anyMatch(CatalogChanges::wasOutsideCatalog));
+    StreamInfo stream = requireNonNull(state.streams().get(previous.getStream()));
+    index.setStreamWasLocal(CatalogChanges.wasOutsideCatalog(state, stream));
+    // A generation that this transaction has marked is still frozen until the transaction ends.
     if (previous.hasPendingDeletion()
-        && generations.size() == uuids.size()
-        && generations.stream().allMatch(IndexInfo::hasPendingDeletion)) {
+        && stream.getIndexUuidsList().stream()
+            .map(state.indices()::get)
+            .allMatch(generation -> generation != null && generation.hasPendingDeletion())) {
       index.setPendingDeletion(previous.getPendingDeletion().toBuilder().clearCheckedShards());
     }
   }

@@ -68,10 +68,7 @@ public final class RetainedDeletions {
     for (long uuid : retainedUuids) {
       IndexInfo index = transaction.getIndex(uuid);
       RetainedDeletion deletion = index.getRetainedDeletion();
-      boolean isVoidable =
-          !deletion.getIsForUploadOnly()
-              && mayBeVoided(transaction, index)
-              && !hasTimedOut(transaction, index);
+      boolean isVoidable = isNeededBySuccessor(transaction, index);
       hasVoidableDeletion |= isVoidable;
       if (DeletedSnapshot.needsCopies(state, uuid)
           && (!isDiskFull
@@ -168,6 +165,17 @@ public final class RetainedDeletions {
             .setIsExpiry(isExpiry)
             .setIsForUploadOnly(!mayHoldTail)
             .build());
+  }
+
+  /**
+   * Makes room at a limit of the catalog: removes the retained indices that only a snapshot needs.
+   * Those that a successor may need stay, so the caller must refuse its request for them.
+   */
+  public static void releaseAtLimit(Transaction transaction) {
+    transaction.getState().listDeletedIndices().stream()
+        .filter(index -> !isNeededBySuccessor(transaction, index))
+        .toList()
+        .forEach(transaction::removeIndex);
   }
 
   public static void releaseAll(Transaction transaction) {
@@ -279,8 +287,7 @@ public final class RetainedDeletions {
     if (CatalogMarks.findLastChange(cluster).isEmpty() && !transaction.isCatalogBlocked()) {
       CatalogMarks.createOrigin(transaction);
     }
-    if (!hasVoidableDeletion
-        && isMirrored(transaction, getFirstChange(cluster), /* acceptsMajority= */ true)) {
+    if (!hasVoidableDeletion && isMirroredByAll(transaction, getFirstChange(cluster))) {
       transaction.updateCluster(
           updated -> updated.getCatalogBuilder().setFinalDeletionsEpoch(cluster.getEpoch()));
     }
@@ -324,9 +331,16 @@ public final class RetainedDeletions {
         || UnreplicatedGenerations.hasLaggingFollower(transaction, index);
   }
 
+  private static boolean isNeededBySuccessor(Transaction transaction, IndexInfo index) {
+    return !index.getRetainedDeletion().getIsForUploadOnly()
+        && mayBeVoided(transaction, index)
+        && !hasTimedOut(transaction, index);
+  }
+
   /**
-   * An elected leader merges the tombstones of a majority before its first write. An expiry has no
-   * tombstone, and a leader without a group awaits none.
+   * Any member can be promoted with {@code force}, and then consults no other one. A majority is
+   * enough only on a low disk: an elected leader merges its tombstones before the first write. An
+   * expiry has no tombstone.
    */
   private static boolean mayBeVoided(Transaction transaction, IndexInfo index) {
     ClusterInfo cluster = transaction.getCluster();
@@ -346,7 +360,10 @@ public final class RetainedDeletions {
         CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), deletion.getOrigin())
             ? deletion.getOrigin()
             : getFirstChange(cluster);
-    return !isMirrored(transaction, awaited, /* acceptsMajority= */ !deletion.getIsExpiry());
+    return !isMirroredByAll(transaction, awaited)
+        && (deletion.getIsExpiry()
+            || !transaction.getTopology().hasLowDisk()
+            || !transaction.isHeldByMajority(awaited));
   }
 
   private static IndexOrigin getFirstChange(ClusterInfo leader) {
@@ -354,18 +371,9 @@ public final class RetainedDeletions {
   }
 
   /** Returns whether every possible successor will know {@code awaited} before its first write. */
-  private static boolean isMirrored(
-      Transaction transaction, IndexOrigin awaited, boolean acceptsMajority) {
-    ClusterInfo cluster = transaction.getCluster();
-    long holderCount =
-        Members.listGrantors(cluster).stream()
-            .filter(member -> transaction.isMirroredBy(member, awaited))
-            .count();
-    boolean isHeldByMajority =
-        Leadership.hasGroup(cluster) && holderCount >= cluster.getFailover().getGroupCount() / 2;
-    return (acceptsMajority && isHeldByMajority)
-        || listPossibleSuccessors(cluster).stream()
-            .allMatch(member -> transaction.isMirroredBy(member, awaited));
+  private static boolean isMirroredByAll(Transaction transaction, IndexOrigin awaited) {
+    return listPossibleSuccessors(transaction.getCluster()).stream()
+        .allMatch(member -> transaction.isMirroredBy(member, awaited));
   }
 
   public static List<String> listPossibleSuccessors(ClusterInfo cluster) {

@@ -27,6 +27,7 @@ public final class ShardSamples {
   private final Set<ShardId> staleShards = new HashSet<>();
   private final Map<Long, Long> operationsByIndex = new TreeMap<>();
   private final Map<Long, Long> searchesByIndex = new TreeMap<>();
+  private final Map<Long, Long> lateWriteTimes = new HashMap<>();
   private final PlacementGroups.PeakRates peaks = new PlacementGroups.PeakRates();
   private final NodeLoads nodeLoads = new NodeLoads();
   private final StartingNodes startingNodes = new StartingNodes();
@@ -47,11 +48,14 @@ public final class ShardSamples {
       }
       transaction.getCounts().setSize(shard, sample.getSizeBytes());
       ShardSample previous = latestSamples.put(shardId, sample);
+      IndexInfo index = transaction.getIndex(shardId.indexUuid());
       if (previous != null && sample.getEnd() > previous.getEnd()) {
         operationsByIndex.merge(
             shardId.indexUuid(), sample.getEnd() - previous.getEnd(), Long::sum);
+        if (!index.hasFollow() && RunningTime.isRolledOver(index)) {
+          lateWriteTimes.put(index.getUuid(), nowMillis);
+        }
       }
-      IndexInfo index = transaction.getIndex(shardId.indexUuid());
       if (!index.hasFollow() && !index.getStream().isEmpty() && !RunningTime.isRolledOver(index)) {
         bursts.recordEnd(shardId, sample.getEnd(), nowMillis);
       }
@@ -96,6 +100,15 @@ public final class ShardSamples {
   public void remove(ShardId shardId) {
     latestSamples.remove(shardId);
     staleShards.remove(shardId);
+    lateWriteTimes.remove(shardId.indexUuid());
+  }
+
+  /**
+   * Returns, by index UUID, the running time at which a rolled-over generation was last seen to
+   * grow. The caller may remove entries.
+   */
+  public Map<Long, Long> getLateWriteTimes() {
+    return lateWriteTimes;
   }
 
   /** Returns an all-zero sample for a shard that has not been measured. */

@@ -55,6 +55,12 @@ public final class Topology {
     }
   }
 
+  /** Returns whether a live data node is below {@code limits.low_free_disk}. */
+  public boolean hasLowDisk() {
+    return dataNodes.values().stream()
+        .anyMatch(node -> node.getAlive() && node.getDiskLevel() != NodeInfo.DiskLevel.NORMAL);
+  }
+
   Set<String> getDataNodes() {
     return dataNodes.keySet();
   }

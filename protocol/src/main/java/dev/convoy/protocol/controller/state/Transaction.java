@@ -44,6 +44,7 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ public final class Transaction {
   private boolean isMerging;
   private final Set<String> groupPeers = new TreeSet<>();
   private BiPredicate<String, IndexOrigin> isMirrored = (_, _) -> false;
+  private Predicate<IndexOrigin> isHeldByMajority = _ -> false;
 
   public Transaction(ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
     this.committedState = state;
@@ -130,6 +132,16 @@ public final class Transaction {
    */
   public void setMirrorPredicate(BiPredicate<String, IndexOrigin> predicate) {
     isMirrored = predicate;
+  }
+
+  /** {@code predicate} tells whether a majority of the failover group holds a change. */
+  public void setMajorityPredicate(Predicate<IndexOrigin> predicate) {
+    isHeldByMajority = predicate;
+  }
+
+  /** Returns false without a failover group. */
+  public boolean isHeldByMajority(IndexOrigin origin) {
+    return Leadership.hasGroup(getCluster()) && isHeldByMajority.test(origin);
   }
 
   public boolean isMirroredBy(String follower, IndexOrigin origin) {

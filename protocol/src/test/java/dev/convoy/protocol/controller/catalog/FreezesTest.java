@@ -84,6 +84,44 @@ class FreezesTest {
   }
 
   @Test
+  void delayCountsFromTheLastWrite() {
+    home.recordSample(oldest, 7);
+    home.report(home.getShard(oldest), ShardReport.newBuilder().setUnfreeze(UnfreezeReason.WRITE));
+    home.advance(Duration.ofMinutes(9));
+    home.recordSample(oldest, 8);
+
+    home.advance(Duration.ofMinutes(9));
+    assertThat(FrozenLogs.isClosed(home.getIndex(oldest))).isFalse();
+    home.advance(Duration.ofMinutes(2));
+    assertThat(FrozenLogs.isClosed(home.getIndex(oldest))).isTrue();
+  }
+
+  @Test
+  void generationOfAFormerlyLocalStreamFreezesAndPassesItsFlagOn() {
+    home.update(
+        transaction ->
+            transaction.putIndex(
+                home.getIndex(oldest).toBuilder().setStreamWasLocal(true).build()));
+    assertThat(FrozenLogs.isFrozen(home.getIndex(oldest))).isTrue();
+
+    assertThat(home.getIndex(home.rollOver("events-0").getNewIndex()).getStreamWasLocal()).isTrue();
+  }
+
+  @Test
+  void rolloverOfAMergeDoesNotReviveADeletedStreamWithFrozenGenerations() {
+    confirmLogs(east, LOG);
+    home.execute(Command.newBuilder().setDeleteStream("events-0"));
+    home.putStreamTemplate("{'number_of_replicas':0}");
+    east.promote(SECOND_EPOCH);
+
+    east.adopt(home);
+
+    assertThat(east.listBackingIndices("events-0"))
+        .hasSize(8)
+        .allMatch(name -> east.getIndex(name).hasPendingDeletion());
+  }
+
+  @Test
   void promotionAndReportChangeNoFrozenShard() {
     confirmLogs(east, LOG);
     ShardPlacement eastShard = east.getShard(oldest);

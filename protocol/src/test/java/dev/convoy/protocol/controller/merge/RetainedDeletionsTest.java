@@ -19,11 +19,13 @@ import dev.convoy.protocol.controller.TwoClusterTestCase;
 import dev.convoy.protocol.controller.following.CatalogExport;
 import dev.convoy.protocol.controller.following.CatalogMirror;
 import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.lifecycle.Retention;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -399,10 +401,60 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
   }
 
   @Test
-  void shardLimitReleasesTheCopiesWithoutAnotherTombstone() {
-    home.putSetting("cluster.max_shards", "1");
+  void majorityReleasesTheCopiesOnlyOnALowDisk() {
+    String node = home.getShard("orders").getPrimary();
+    home.putSetting("cluster.remote.west.seeds", "west:9300");
+    home.update(
+        transaction -> {
+          Leadership.setGroup(transaction, List.of("home", "east", "west"));
+          transaction.setMirrorPredicate((member, _) -> member.equals("east"));
+          transaction.setMajorityPredicate(_ -> true);
+        });
+    home.deleteIndex("orders");
+    home.advance(Duration.ofSeconds(1));
+    assertRetained();
+
+    Command.Builder command = Command.newBuilder();
+    command.getSetDiskLevelBuilder().setNode(node).setLevel(NodeInfo.DiskLevel.LOW);
+    home.update(transaction -> transaction.setMajorityPredicate(_ -> false));
+    home.execute(command);
+    home.advance(Duration.ofSeconds(1));
+    assertRetained();
+
+    home.update(transaction -> transaction.setMajorityPredicate(_ -> true));
+    home.advance(Duration.ofSeconds(1));
+    assertThat(home.getState().shards()).isEmpty();
+  }
+
+  @Test
+  void fullCatalogRefusesANewIndexAndKeepsTheCopies() {
+    home.deleteIndex("orders");
+    home.getController().setCatalogLimit(home.getState().catalogSize().getTotalBytes());
+
+    assertThatThrownBy(() -> home.create("other")).hasMessageContaining("[catalog] budget");
+    assertRetained();
+  }
+
+  @Test
+  void copiesAtTheShardLimitDelayNoRollover() {
+    home.putStreamTemplate("{}");
+    home.create(STREAM);
+    home.putSetting("cluster.max_shards", "2");
     home.deleteIndex("orders");
 
+    home.rollOver(STREAM);
+
+    assertRetained();
+  }
+
+  @Test
+  void shardLimitRefusesANewIndexUntilTheDeletionIsMirrored() {
+    home.putSetting("cluster.max_shards", "1");
+    home.deleteIndex("orders");
+    assertThatThrownBy(() -> home.create("orders")).hasMessageContaining("copies of deleted");
+    assertRetained();
+
+    home.update(transaction -> transaction.setMirrorPredicate((_, _) -> true));
     home.create("orders");
 
     IndexInfo successor = home.getIndex("orders");
