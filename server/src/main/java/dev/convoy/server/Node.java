@@ -171,16 +171,17 @@ public final class Node implements Closeable {
                 budgets,
                 executors));
     writes.registerMetrics(monitor);
-    addComponent(
-        Reconciler.start(
-            config.nodeName(),
-            metadata,
-            shards,
-            transport,
-            writes.getCoordinator(),
-            budgets,
-            executors,
-            monitor));
+    Reconciler reconciler =
+        addComponent(
+            Reconciler.start(
+                config.nodeName(),
+                metadata,
+                shards,
+                transport,
+                writes.getCoordinator(),
+                budgets,
+                executors,
+                monitor));
 
     RootEndpoint.registerRoutes(router, config, metadata);
     new CatalogEndpoints(metadata).registerRoutes(router);
@@ -213,6 +214,7 @@ public final class Node implements Closeable {
         addComponent(
             new SearchModule(
                 config.nodeName(), config.zone(), transport, metadata, shards, budgets, executors));
+    admin.attachSweeper(reconciler::sweepShard);
     admin.attachSearchContexts(search::getPinnedHistoryStarts);
     search.getMetrics().registerCounters(monitor::addCounter);
     monitor.addGauge("convoy.read.shed.ratio", search::getShedRatio);

@@ -39,6 +39,11 @@ public final class HiddenIndexErasure {
     this.term = term;
   }
 
+  /** Returns a position of the target's log below which every delete has been repeated here. */
+  public long getSweptTargetStart() {
+    return checkedState.getLast();
+  }
+
   public void eraseDocuments(MergeHost.Continuation next) throws IOException {
     ClusterState state = host.getState();
     long targetUuid =

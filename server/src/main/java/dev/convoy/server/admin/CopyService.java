@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,8 @@ public final class CopyService implements Transport.RequestHandler {
   private final ShardService shards;
   private final Executor blockingExecutor;
   private volatile Supplier<Map<ShardId, Long>> pinnedHistoryStarts = Map::of;
+  private volatile Function<ShardId, CompletableFuture<CopyStatus>> sweeper =
+      _ -> CompletableFuture.completedFuture(CopyStatus.getDefaultInstance());
 
   public CopyService(MetadataService metadata, ShardService shards, Executor blockingExecutor) {
     this.metadata = metadata;
@@ -68,6 +71,10 @@ public final class CopyService implements Transport.RequestHandler {
 
   public void attachSearchContexts(Supplier<Map<ShardId, Long>> historyStarts) {
     pinnedHistoryStarts = historyStarts;
+  }
+
+  public void attachSweeper(Function<ShardId, CompletableFuture<CopyStatus>> shardSweeper) {
+    sweeper = shardSweeper;
   }
 
   private CopyResponse describeDeletedShards() {
@@ -150,15 +157,26 @@ public final class CopyService implements Transport.RequestHandler {
             .map(
                 target ->
                     CompletableFuture.completedFuture(target)
-                        .thenCompose(_ -> runOnCopy(request.getOperation(), target))
-                        .thenApply(
-                            status ->
+                        .thenCompose(
+                            _ ->
                                 request.getOperation() == CopyRequest.Operation.READ_ERASURE
-                                    ? addLeftovers(
-                                        ShardId.fromKey(target.getKey()), status, pinnedStarts)
-                                    : status)
+                                    ? readErasure(target, pinnedStarts)
+                                    : runOnCopy(request.getOperation(), target))
                         .exceptionally(CopyService::describeFailure))
             .toList());
+  }
+
+  /** The sweep comes first, because its deletes add garbage. */
+  private CompletableFuture<CopyStatus> readErasure(
+      CopyRequest.Target target, Map<ShardId, Long> pinnedStarts) {
+    ShardId shardId = ShardId.fromKey(target.getKey());
+    CompletableFuture<CopyStatus> sweep = sweeper.apply(shardId);
+    return sweep.thenComposeAsync(
+        swept ->
+            runOnCopy(CopyRequest.Operation.READ_ERASURE, target)
+                .thenApply(status -> status.toBuilder().mergeFrom(swept).build())
+                .thenApply(status -> addLeftovers(shardId, status, pinnedStarts)),
+        sweep.isDone() ? Runnable::run : blockingExecutor);
   }
 
   private CompletableFuture<CopyStatus> runOnCopy(

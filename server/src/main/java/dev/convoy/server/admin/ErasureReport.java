@@ -25,11 +25,14 @@ public final class ErasureReport {
 
   public static ObjectNode formatReport(ClusterState state, List<CopyReport> reports) {
     ArrayNode shards = Json.MAPPER.createArrayNode();
-    reports.stream()
-        .collect(
-            Collectors.groupingBy(CopyReport::shardId, LinkedHashMap::new, Collectors.toList()))
-        .values()
-        .forEach(copies -> addShardIfPending(state, copies, shards));
+    Map<ShardId, List<CopyReport>> copiesByShard =
+        reports.stream()
+            .collect(
+                Collectors.groupingBy(
+                    CopyReport::shardId, LinkedHashMap::new, Collectors.toList()));
+    for (List<CopyReport> copies : copiesByShard.values()) {
+      addShardIfPending(state, copies, lacksDeleteOfTarget(copies, copiesByShard), shards);
+    }
     ObjectNode report =
         Json.MAPPER.createObjectNode().put("pending", !shards.isEmpty()).set("shards", shards);
     // A document that was deleted after a restore is still in the restored snapshot.
@@ -69,15 +72,25 @@ public final class ErasureReport {
         retainedShards.stream().anyMatch(shard -> !shard.getCommit().getManifestKey().isEmpty())
             || responses.stream().anyMatch(entry -> entry.getValue().getHasDeletedShardObjects());
     addSnapshots(report, state, _ -> true);
-    // Erasure never rewrites a repository, so these do not keep it pending.
+    // Erasure never rewrites a repository, so these do not keep it pending. Only an operation that
+    // writes the repository's catalog counts its snapshots.
     state.repositories().values().stream()
-        .filter(repository -> repository.getSnapshotCount() > 0)
+        .filter(
+            repository -> repository.getSnapshotCount() > 0 || repository.getCatalogKey().isEmpty())
         .forEach(repository -> report.withArrayProperty("repositories").add(repository.getName()));
     if (!nodes.isEmpty() || isStorePending) {
       ObjectNode deleted = report.put("pending", true).putObject("deleted_indices");
       nodes.forEach(deleted.put("object_store", isStorePending).putArray("nodes")::add);
     }
     return report;
+  }
+
+  /**
+   * Removes from {@code report} the names of snapshots and repositories, which can be those of
+   * indices that its reader may not use. It stays pending for them.
+   */
+  public static ObjectNode removeSnapshotNames(ObjectNode report) {
+    return report.remove(List.of("snapshots", "repositories"));
   }
 
   /** Lists the snapshots of deleted indices that hold an index which {@code filter} accepts. */
@@ -98,8 +111,20 @@ public final class ErasureReport {
     }
   }
 
+  /** Returns whether {@code copies} are hidden, and may hold a document that their target lost. */
+  private static boolean lacksDeleteOfTarget(
+      List<CopyReport> copies, Map<ShardId, List<CopyReport>> copiesByShard) {
+    CopyReport primary = copies.getFirst();
+    var targetId = new ShardId(primary.index().getMergedInto(), primary.shardId().shard());
+    return primary.status().hasSweptTargetStart()
+        && copiesByShard.getOrDefault(targetId, List.of()).stream()
+            .anyMatch(
+                target ->
+                    target.status().getLastGarbageEnd() > primary.status().getSweptTargetStart());
+  }
+
   private static void addShardIfPending(
-      ClusterState state, List<CopyReport> copies, ArrayNode shards) {
+      ClusterState state, List<CopyReport> copies, boolean lacksDelete, ArrayNode shards) {
     CopyReport primary = copies.getFirst();
     ShardPlacement placement =
         state.shards().getOrDefault(primary.shardId(), ShardPlacement.getDefaultInstance());
@@ -107,7 +132,7 @@ public final class ErasureReport {
         CopyReport.summarizeStatistic(copies, false, CopyStatus::getLastGarbageEnd).getMax();
     List<String> nodes =
         copies.stream()
-            .filter(copy -> isNodePending(copy, garbageEnd))
+            .filter(copy -> isNodePending(copy, garbageEnd) || (lacksDelete && copy.isServing()))
             .map(CopyReport::node)
             .toList();
     boolean isStorePending =

@@ -5,6 +5,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.IndexInfo;
@@ -31,34 +32,20 @@ import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Starts this node's merges and the erasure of conflicts, and answers those of other nodes. */
 public final class Reconciler implements Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
   private static final int MAX_PAGES_IN_MEMORY = 64;
-
-  private static final long ERASURE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** Erasure pauses for this multiple of its last duration, up to a maximum. */
-  private static final int ERASURE_PAUSE_FACTOR = 20;
-
-  private static final long MAX_ERASURE_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final String nodeName;
   private final NodeServices node;
   private final RecoveryScheduler scheduler;
-  private final ConflictSweeper sweeper;
-  private final HiddenIndexSweeper hiddenSweeper;
+  private final ErasureSweeps sweeps;
 
   /** The size of a page is unknown until it is decoded. */
   private final Semaphore exportPermits;
-
-  private volatile boolean isClosed;
 
   private Reconciler(
       String nodeName, NodeServices node, HeapBudgets budgets, NodeExecutors executors) {
@@ -66,8 +53,7 @@ public final class Reconciler implements Closeable {
     this.scheduler = new RecoveryScheduler(nodeName, node, executors);
     this.nodeName = nodeName;
     this.node = node;
-    this.hiddenSweeper = new HiddenIndexSweeper(nodeName, node);
-    this.sweeper = new ConflictSweeper(nodeName, node);
+    this.sweeps = new ErasureSweeps(nodeName, node);
   }
 
   public static Reconciler start(
@@ -97,37 +83,30 @@ public final class Reconciler implements Closeable {
     reconciler.registerHandler(
         Action.RECORD_LOOKUP,
         (_, bytes) -> reconciler.answerRecordRequest(RecordRequest.parseFrom(bytes)));
-    executors.createVirtualThreadExecutor("conflict-erasure").execute(reconciler::eraseConflicts);
+    executors.createVirtualThreadExecutor("conflict-erasure").execute(reconciler.sweeps::runSweeps);
     metadata.addListener(reconciler::onStateChanged);
     ClusterState state = metadata.getState();
     reconciler.onStateChanged(state, state.toSnapshot());
     return reconciler;
   }
 
+  /**
+   * Applies the earlier deletes of documents to {@code shardId}, if this node leads it and it holds
+   * conflict entries or is hidden. Completes with the fields to add to its erasure status.
+   */
+  public CompletableFuture<CopyStatus> sweepShard(ShardId shardId) {
+    return sweeps.requestSweep(shardId);
+  }
+
   @Override
   public void close() {
-    isClosed = true;
+    sweeps.close();
     scheduler.close();
   }
 
   private void onStateChanged(ClusterState state, MetadataDelta delta) {
     scheduler.onStateChanged(state, delta);
-    hiddenSweeper.trackIndices(delta.getIndicesList());
-  }
-
-  private void eraseConflicts() {
-    while (!isClosed) {
-      long startNanos = System.nanoTime();
-      try {
-        sweeper.eraseEntries();
-        hiddenSweeper.eraseDocuments();
-      } catch (IOException | RuntimeException failure) {
-        LOGGER.debug("the erasure of conflict entries failed and is retried", failure);
-      }
-      long pauseNanos = ERASURE_PAUSE_FACTOR * (System.nanoTime() - startNanos);
-      LockSupport.parkNanos(
-          Math.clamp(pauseNanos, ERASURE_INTERVAL_NANOS, MAX_ERASURE_INTERVAL_NANOS));
-    }
+    sweeps.trackChanges(delta);
   }
 
   private TailResponse answerTailRequest(TailRequest request) throws IOException {

@@ -1,6 +1,7 @@
 package dev.convoy.server.api.admin;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.server.admin.CopyClient;
 import dev.convoy.server.admin.CopyReport;
 import dev.convoy.server.admin.CopyService;
@@ -31,6 +32,7 @@ import dev.convoy.transport.Transport;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -79,6 +81,11 @@ public final class AdminModule {
         Action.NODE_STATISTICS,
         (_, _) ->
             CompletableFuture.completedFuture(nodeStatistics.readLocalStatistics().toByteArray()));
+  }
+
+  /** Makes erasure reports await the deletes that {@code sweeper} repeats in a shard. */
+  public void attachSweeper(Function<ShardId, CompletableFuture<CopyStatus>> sweeper) {
+    copyService.attachSweeper(sweeper);
   }
 
   /** Makes erasure reports count the snapshots that scrolls and points in time hold. */

@@ -161,6 +161,9 @@ final class CopyEndpoints {
                         responses -> ErasureReport.addDeletedIndices(body, latest, responses));
               });
     }
+    if (!request.permittedNames().test("*")) {
+      report = report.thenApply(ErasureReport::removeSnapshotNames);
+    }
     return report.thenApply(RestResponse::ofJson);
   }
 

@@ -86,29 +86,38 @@ public record PointInTimeService(ReadCoordinator coordinator, RemoteReader remot
     }
     ReadOptions options = ReadOptions.parse(request, isRealtime);
     var latestAttempt = new AtomicReference<>(new Attempt(UUID.randomUUID(), List.of()));
-    return coordinator.readWithCatalogFreshness(
-        options,
-        (state, catalog) -> {
-          // A pin keeps each shard's first snapshot, which a later attempt must not reuse.
-          var pin = new Pin(UUID.randomUUID(), keepAlive);
-          ReadCoordinator.Plan<PointInTime> plan =
-              ReadCoordinator.Plan.ofIndices(
-                  PinRead.create(remoteReader.localReader(), pin, state.cluster(), catalog),
-                  TargetResolver.resolveIndices(state, request));
-          releaseAttempt(latestAttempt.getAndSet(new Attempt(pin.id(), plan.shardIds())));
-          return plan;
-        },
-        read -> {
-          Map<ShardId, String> nodesByShard = new LinkedHashMap<>();
-          read.results().forEach(part -> nodesByShard.putAll(part.nodesByShard()));
-          var pointInTime =
-              new PointInTime(requireNonNull(latestAttempt.get()).pinId(), nodesByShard);
-          if (!read.failures().isEmpty()) {
-            var _ = release(pointInTime);
-          }
-          read.requireAllShards();
-          return read.withResult(pointInTime);
-        });
+    return coordinator
+        .readWithCatalogFreshness(
+            options,
+            (state, catalog) -> {
+              // A pin keeps each shard's first snapshot, which a later attempt must not reuse.
+              var pin = new Pin(UUID.randomUUID(), keepAlive);
+              ReadCoordinator.Plan<PointInTime> plan =
+                  ReadCoordinator.Plan.ofIndices(
+                      PinRead.create(remoteReader.localReader(), pin, state.cluster(), catalog),
+                      TargetResolver.resolveIndices(state, request));
+              releaseAttempt(latestAttempt.getAndSet(new Attempt(pin.id(), plan.shardIds())));
+              return plan;
+            },
+            read -> {
+              Map<ShardId, String> nodesByShard = new LinkedHashMap<>();
+              read.results().forEach(part -> nodesByShard.putAll(part.nodesByShard()));
+              var pointInTime =
+                  new PointInTime(requireNonNull(latestAttempt.get()).pinId(), nodesByShard);
+              if (!read.failures().isEmpty()) {
+                // A holder may no longer be in the placement, which is all that an attempt asks.
+                var _ = release(pointInTime);
+              }
+              read.requireAllShards();
+              return read.withResult(pointInTime);
+            })
+        .whenComplete(
+            (_, failure) -> {
+              // The client gets no id, and so cannot release what the attempt has pinned.
+              if (failure != null) {
+                releaseAttempt(requireNonNull(latestAttempt.get()));
+              }
+            });
   }
 
   /** Completes with whether any node held a snapshot. Those of an unreachable node expire. */
