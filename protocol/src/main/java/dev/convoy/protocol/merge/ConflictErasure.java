@@ -41,6 +41,8 @@ public final class ConflictErasure {
   /** The events of the entries whose document was removed as a duplicate. */
   private Map<Conflict, EventVersion> removedEvents = Map.of();
 
+  private boolean hasDeferredDelete;
+
   private record Lookup(List<String> ids, RecordResponse response) {}
 
   /** For {@code entries} that were not restored. They need no source or reason. */
@@ -53,6 +55,11 @@ public final class ConflictErasure {
     this.host = host;
     this.holder = holder;
     this.entries = entries;
+  }
+
+  /** Returns whether the last poll has ignored a delete that an outstanding tail may refuse. */
+  public boolean hasDeferredDelete() {
+    return hasDeferredDelete;
   }
 
   public void findErasedEntries(MergeHost.Callback<List<Conflict>> next) throws IOException {
@@ -79,6 +86,13 @@ public final class ConflictErasure {
         requests,
         responses -> {
           Map<String, List<EventCopy>> copiesById = EventCopy.groupById(state, responses);
+          hasDeferredDelete =
+              copiesById.values().stream()
+                  .flatMap(List::stream)
+                  .anyMatch(
+                      copy ->
+                          !getFinalDelete(state, copy)
+                              .equals(copy.record().origins().lastDelete()));
           Map<Conflict, EventVersion> removed = new HashMap<>();
           Set<Conflict> erased = new HashSet<>();
           for (Conflict entry : resolvedEntries) {
@@ -242,15 +256,18 @@ public final class ConflictErasure {
         .anyMatch(copy -> hasLaterDelete(state, copy, displaced, version));
   }
 
+  /** An outstanding tail can refuse a delete that has an external version. */
+  private static Origin getFinalDelete(ClusterState state, EventCopy copy) {
+    DocumentOrigins origins = copy.record().origins();
+    return Completeness.mayLackWrites(state.cluster(), copy.index())
+        ? origins.getUnversionedDelete()
+        : origins.lastDelete();
+  }
+
   /** A delete in an earlier generation does not affect a document that stays in its own. */
   private static boolean hasLaterDelete(
       ClusterState state, EventCopy copy, EventCopy displaced, Origin version) {
-    DocumentOrigins origins = copy.record().origins();
-    // An outstanding tail can refuse a delete that has an external version.
-    Origin lastDelete =
-        Completeness.mayLackWrites(state.cluster(), copy.index())
-            ? origins.getUnversionedDelete()
-            : origins.lastDelete();
+    Origin lastDelete = getFinalDelete(state, copy);
     if (Stream.of(copy, displaced)
         .anyMatch(side -> SeparateDeletes.fromIndex(side.index()).isSeparate(lastDelete))) {
       // The copy that logged this delete may never have had the version.

@@ -33,6 +33,11 @@ public final class HiddenIndexErasure {
    */
   private List<Long> checkedState = List.of();
 
+  private long sweptTargetStart;
+
+  /** Whether the current scan has left a document whose delete is not final yet. */
+  private boolean hasDeferredDelete;
+
   public HiddenIndexErasure(MergeHost host, ShardId shardId, long term) {
     this.host = host;
     this.shardId = shardId;
@@ -41,7 +46,7 @@ public final class HiddenIndexErasure {
 
   /** Returns a position of the target's log below which every delete has been repeated here. */
   public long getSweptTargetStart() {
-    return checkedState.getLast();
+    return sweptTargetStart;
   }
 
   public void eraseDocuments(MergeHost.Continuation next) throws IOException {
@@ -71,10 +76,12 @@ public final class HiddenIndexErasure {
       next.run();
       return;
     }
+    hasDeferredDelete = false;
     erasePages(
         0,
         () -> {
           checkedState = targetState;
+          sweptTargetStart = hasDeferredDelete ? 0 : target.getCollectedStart();
           next.run();
         });
   }
@@ -96,14 +103,16 @@ public final class HiddenIndexErasure {
                       Conflict.create(
                           shardId, DocumentRecord.createAbsent(record.id()), record.origins(), ""))
               .toList();
-      new ConflictErasure(host, versions)
-          .findErasedEntries(
-              erased ->
-                  host.runOnWriter(
-                      shardId,
-                      term,
-                      writer -> planDeletes(writer, erased),
-                      _ -> erasePages(page.end(), next)));
+      var erasure = new ConflictErasure(host, versions);
+      erasure.findErasedEntries(
+          erased -> {
+            hasDeferredDelete |= erasure.hasDeferredDelete();
+            host.runOnWriter(
+                shardId,
+                term,
+                writer -> planDeletes(writer, erased),
+                _ -> erasePages(page.end(), next));
+          });
     }
   }
 

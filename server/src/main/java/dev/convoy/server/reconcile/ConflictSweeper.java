@@ -69,7 +69,9 @@ final class ConflictSweeper {
       throw ConvoyException.shardUnavailable(
           "the document of a conflict entry cannot be read: " + firstFailure.getMessage());
     }
-    return CopyStatus.getDefaultInstance();
+    return CopyStatus.newBuilder()
+        .setIsErasurePending(sweep.erasures.stream().anyMatch(ConflictErasure::hasDeferredDelete))
+        .build();
   }
 
   void retainShards(Set<ShardId> shardIds) {
