@@ -1,6 +1,6 @@
 # core-1: a follower with a restricted certificate keeps a deleted index for good
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the core, on real processes. Kind: deleted data stays readable, and fresh reads fail without an end.
 - **Promises.** A follower mirrors deletions. A deletion takes effect in every region. `_erasure` lists what may still hold a deleted document.
@@ -10,6 +10,7 @@ Status: open
 - **Cause.** `CatalogMirror.wasKnownToLeader` removes an unlisted index on one of five kinds of evidence, and a restricted follower has none of them after an epoch change.
   Its `listed_epoch` is the old one. `CatalogFilter` drops all `changes`, and so the tombstones, and sets `partial`, which voids the marks. `wasReportedToLeader` excludes a limited scope.
   `ExpiredGenerations` covers only retention.
-- **Suggested fix** (not tested). Export the deletion tombstones of the names in scope. Tombstones can be pruned, so also keep the leader's own `partial` flag apart from the filter's, and let the marks decide for an index in scope.
-- **Same mistake** (read). A deleted stream or backing index takes the same path. So does a deletion by a successor before the follower's first poll in its epoch, and an index that a merge drops.
+- **Fix.** The export says whether the leader's own catalog is whole (`is_whole_in_scope`), and the marks then decide as for any follower. If the leader is itself partial, the index stays, health names it, and the follower's `accept_loss` removes it.
+- **Rejected.** Exporting tombstones. They can be pruned, and would need their own filter by scope.
+- **Same mistake.** Streams, backing indices and the deletions of a successor take the same path, and so get the same fix.
 - **Test.** `system-tests/cases/security/core_1_restricted_follower_keeps_deleted_index.py`

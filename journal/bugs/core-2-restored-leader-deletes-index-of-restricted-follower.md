@@ -1,6 +1,6 @@
 # core-2: a restored leader makes a restricted follower delete the only copy of an index
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the core, on real processes. Kind: lost data.
 - **Promise.** A follower with a restricted certificate keeps the writes that its leader lost readable, and names their indices, until its own `accept_loss`.
@@ -9,6 +9,7 @@ Status: open
   No snapshot is kept, and health is green. Nobody has accepted a loss.
 - **Cause.** The restored leader is still in the follower's epoch. `CatalogPoll.revealsTail` makes it refuse a reader whose marks it does not cover, but exempts a limited scope, so it answers with a snapshot.
   `CatalogMirror.wasKnownToLeader` takes an unlisted index whose `listed_epoch` is the leader's for deleted. Its guard `isForgotten` applies only to incarnation 0, because it relies on that refusal.
-- **Suggested fix** (not tested). Let the follower check for itself: keep an index whose origin the leader's marks do not cover, in any incarnation. Better, apply no catalog of the same epoch whose marks do not cover its own, and report that in health.
-- **Same mistake** (read). That snapshot also reverts the follower's mappings and settings, and brings deleted indices back. Stale controllers after `_trust_local_log` answer in the same way.
+- **Fix.** A restricted follower whose leader's marks have fallen keeps every index whose origin they do not cover, and marks it as unlisted. Health names it, and only the follower's `accept_loss` removes it.
+- **Rejected.** Applying no catalog of such a leader. Without `mark_restored` the follower would stop for good, also for the indices that lost nothing.
+- **Left as it is.** The follower takes the restored leader's mappings and settings, and indices whose deletion the leader has forgotten. Each shard keeps its own logged mapping and documents.
 - **Test.** `system-tests/cases/security/core_2_restored_leader_deletes_index_of_restricted_follower.py`

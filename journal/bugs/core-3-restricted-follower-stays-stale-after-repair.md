@@ -1,6 +1,6 @@
 # core-3: a restricted follower stays stale after the leader accepts the loss of a shard's writes
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the core, on real processes. Kind: outage without an end. Reads report `stale`.
 - **Promises.** A follower with a restricted certificate keeps lost writes until its own `accept_loss`, and then follows. A diverged copy rebuilds.
@@ -9,6 +9,8 @@ Status: open
   On the follower, `accept_loss` gets 403, also after the leader's, and `_repair?accept_data_loss=true` gets 200 and changes nothing.
 - **Cause.** The repair begins an incarnation within the same epoch. `AbandonedTails.listLostEpochs` lists only earlier epochs with the outcome `LOSS_ACCEPTED`, so `Rebuild` keeps requiring the marks of the lost branch.
   [audit-6](audit-6-restricted-follower-stays-stale.md) fixed this for lost epochs only.
-- **Suggested fix** (not tested). Record the follower's consent as a branch instead of an epoch: `accept_loss` on a restricted follower of a complete leader gives up every branch below the leader's latest.
-- **Same mistake** (read). Every other loss within an epoch: a majority of a shard's nodes that is removed, and an election after which the leader may have forgotten writes.
+- **Fix.** `accept_loss` on a restricted follower works whenever its leader awaits no tail. It also gives up the branches before the leader's current one, but only while the leader stays in that branch. A later repair or restore begins another, and so needs a new consent.
+- **Failed attempt.** At first the call succeeded on a follower that had yet to hear of the new leader, and so consented to nothing. The script of audit-6 showed it. The call now waits for a catalog from after its arrival.
+- **Cost.** If the leader boots before the rebuild has ended, the call must be repeated.
+- **Same mistake.** Every other loss within an epoch begins a branch too.
 - **Test.** `system-tests/cases/security/core_3_restricted_follower_stays_stale_after_repair.py`

@@ -2,7 +2,6 @@ package dev.convoy.model;
 
 import dev.convoy.model.proto.StoredCommit;
 import java.util.Map;
-import java.util.Set;
 import org.pcollections.TreePMap;
 
 /**
@@ -77,11 +76,10 @@ public final class HighWaterMarks {
     return end <= getEnd(branch) ? this : new HighWaterMarks(ends.plus(branch.dropTerm(), end));
   }
 
-  /** Returns the marks of the branches outside {@code epochs}. */
-  public HighWaterMarks removeEpochs(Set<Long> epochs) {
+  /** Returns the marks of the branches outside {@code abandoned}. */
+  public HighWaterMarks removeBranches(AbandonedBranches abandoned) {
     return new HighWaterMarks(
-        ends.minusAll(
-            ends.keySet().stream().filter(branch -> epochs.contains(branch.epoch())).toList()));
+        ends.minusAll(ends.keySet().stream().filter(abandoned::contains).toList()));
   }
 
   public HighWaterMarks union(HighWaterMarks other) {

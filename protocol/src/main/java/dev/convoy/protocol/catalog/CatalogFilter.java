@@ -25,6 +25,7 @@ final class CatalogFilter {
         .getClusterBuilder()
         .getCatalogBuilder()
         .setHasLimitedScope(true)
+        .setIsWholeInScope(!update.getCluster().getCatalog().getPartial())
         .setPartial(true)
         .setSkipsIndices(true)
         .clearFollowedPatterns()

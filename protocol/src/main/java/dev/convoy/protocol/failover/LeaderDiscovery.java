@@ -45,6 +45,16 @@ final class LeaderDiscovery {
         transaction.updateCluster(
             cluster -> cluster.getCatalogBuilder().setIsJoinBlocked(isBlocked));
       }
+    } else if (current.getCatalog().getHasLimitedScope()
+        && response.getCluster().equals(current.getLeader())) {
+      // Such a leader ignores this cluster's epoch, and so never begins a higher one for it.
+      boolean isBehind =
+          response.getLeader().equals(response.getCluster())
+              && response.getEpoch() < current.getEpoch();
+      if (isBehind != current.getCatalog().getIsLeaderBehind()) {
+        transaction.updateCluster(
+            cluster -> cluster.getCatalogBuilder().setIsLeaderBehind(isBehind));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.merge;
 
 import com.google.protobuf.ByteString;
+import dev.convoy.model.AbandonedBranches;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.HistorySlice;
@@ -11,7 +12,6 @@ import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.UpstreamRecords;
 import java.io.IOException;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,14 +88,15 @@ public final class Rollback {
    * @throws ConvoyException if the upstream has not merged the old copy's tail
    */
   public static @Nullable Rollback plan(ShardContents old, Upstream upstream) throws IOException {
-    return plan(old, upstream, Set.of());
+    return plan(old, upstream, AbandonedBranches.NONE);
   }
 
   /**
-   * As {@link #plan(ShardContents, Upstream)}, but discards the tails of {@code abandonedEpochs}.
+   * As {@link #plan(ShardContents, Upstream)}, but discards the tails of {@code abandonedBranches}.
    */
   public static @Nullable Rollback plan(
-      ShardContents old, Upstream upstream, Set<Long> abandonedEpochs) throws IOException {
+      ShardContents old, Upstream upstream, AbandonedBranches abandonedBranches)
+      throws IOException {
     LogLineage lineage = old.getLineage();
     if (lineage.getEnd() == 0) {
       return null;
@@ -110,11 +111,12 @@ public final class Rollback {
       return null;
     }
 
-    HighWaterMarks required = lineage.getMarks().removeEpochs(abandonedEpochs);
+    HighWaterMarks required = lineage.getMarks().removeBranches(abandonedBranches);
     if (fork.hasMarks() && !HighWaterMarks.parse(fork.getMarks().toByteArray()).covers(required)) {
       throw createUnmergedError();
     }
-    boolean keepsNothing = sharedEnd == 0 && !abandonedEpochs.isEmpty() && required.isEmpty();
+    boolean keepsNothing =
+        sharedEnd == 0 && !abandonedBranches.equals(AbandonedBranches.NONE) && required.isEmpty();
     return keepsNothing || fork.getIsCompacted() || sharedEnd < old.getHistoryStart()
         ? null
         : new Rollback(old, upstream, sharedEnd, required);

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.AbandonedBranches;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.StoredCommit;
@@ -8,7 +9,6 @@ import dev.convoy.protocol.replication.log.Quorum;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
 import dev.convoy.protocol.replication.message.ReplicationEvent;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -78,7 +78,7 @@ final class Rebuild {
     } else if (request.remoteCluster() == null) {
       host.stageStoredCommit(continueWith(staged -> install(staged.copy())));
     } else {
-      adoptUpstreamHistory(request.withAbandonedEpochs(listAbandonedEpochs()));
+      adoptUpstreamHistory(request.withAbandonedBranches(getAbandonedBranches()));
     }
   }
 
@@ -187,14 +187,14 @@ final class Rebuild {
 
   private void readRequiredMarks(Consumer<HighWaterMarks> nextStep) {
     host.readReplacedMarks(
-        continueWith(marks -> nextStep.accept(marks.removeEpochs(listAbandonedEpochs()))));
+        continueWith(marks -> nextStep.accept(marks.removeBranches(getAbandonedBranches()))));
   }
 
   /** Only an upstream's history may replace a tail. */
-  private Set<Long> listAbandonedEpochs() {
+  private AbandonedBranches getAbandonedBranches() {
     return request == null || request.remoteCluster() == null
-        ? Set.of()
-        : AbandonedTails.listEpochs(node.state.cluster());
+        ? AbandonedBranches.NONE
+        : AbandonedTails.getBranches(node.state.cluster());
   }
 
   private void salvageCopy(long term) {

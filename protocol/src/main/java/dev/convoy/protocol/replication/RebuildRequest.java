@@ -1,7 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.AbandonedBranches;
 import dev.convoy.model.proto.StoredCommit;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param remoteCluster the source's cluster if this copy is a follower primary. It must then make
  *     {@code commit} this region's stored commit before it replaces itself.
  * @param commit the source's stored commit, or the default instance if it has none
- * @param abandonedEpochs the epochs whose operations the replacement may lack
+ * @param abandonedBranches the branches whose operations the replacement may lack
  */
 public record RebuildRequest(
     long term,
@@ -22,7 +22,7 @@ public record RebuildRequest(
     String sourceAddress,
     @Nullable String remoteCluster,
     StoredCommit commit,
-    Set<Long> abandonedEpochs) {
+    AbandonedBranches abandonedBranches) {
 
   /** Creates a request whose replacement must cover the whole copy. */
   public RebuildRequest(
@@ -31,10 +31,10 @@ public record RebuildRequest(
       String sourceAddress,
       @Nullable String remoteCluster,
       StoredCommit commit) {
-    this(term, diverged, sourceAddress, remoteCluster, commit, Set.of());
+    this(term, diverged, sourceAddress, remoteCluster, commit, AbandonedBranches.NONE);
   }
 
-  RebuildRequest withAbandonedEpochs(Set<Long> epochs) {
-    return new RebuildRequest(term, diverged, sourceAddress, remoteCluster, commit, epochs);
+  RebuildRequest withAbandonedBranches(AbandonedBranches branches) {
+    return new RebuildRequest(term, diverged, sourceAddress, remoteCluster, commit, branches);
   }
 }

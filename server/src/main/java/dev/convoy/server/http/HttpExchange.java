@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class HttpExchange implements RequestContext {
   private final MemoryAccount treeMemory;
   private Router.@Nullable Match match;
   private @Nullable Admission admission;
+  private final AtomicReference<@Nullable ConvoyException> abortError = new AtomicReference<>();
   private @Nullable CompletableFuture<RestResponse> handlerResult;
   private @Nullable RestResponse response;
   private boolean isOversized;
@@ -215,7 +217,16 @@ final class HttpExchange implements RequestContext {
    */
   void abortHandler(ConvoyException reason) {
     if (handlerResult != null) {
-      handlerResult.completeExceptionally(reason);
+      handlerResult.completeExceptionally(
+          Objects.requireNonNullElse(abortError.compareAndExchange(null, reason), reason));
+    }
+  }
+
+  @Override
+  public void replaceAbortError(ConvoyException error) {
+    ConvoyException earlier = abortError.compareAndExchange(null, error);
+    if (earlier != null) {
+      throw earlier;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.server.http;
 
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ForwardedCredential;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,12 @@ public interface RequestContext {
   boolean isCancelled();
 
   default void cancelRead() {}
+
+  /**
+   * Makes a node that stops answer with {@code error} instead of a retryable one. Call it before a
+   * step that a retry must not follow. Throws if the stop has already answered.
+   */
+  default void replaceAbortError(ConvoyException error) {}
 
   /** Throws if the request's credential is no longer valid. */
   default void checkCredential() {}

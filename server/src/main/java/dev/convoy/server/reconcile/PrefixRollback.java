@@ -88,7 +88,7 @@ public record PrefixRollback(EngineResources resources, Transport transport) {
     return Blocking.callAsync(
         () -> {
           try {
-            Rollback rollback = Rollback.plan(index, upstream, request.abandonedEpochs());
+            Rollback rollback = Rollback.plan(index, upstream, request.abandonedBranches());
             if (rollback == null) {
               return false;
             }

@@ -25,10 +25,14 @@ final class FollowingProblems {
           .formatted(
               cluster.getLeader(), listNames(indices.stream().map(ClusterState::getAccessName)));
     }
+    if (cluster.getCatalog().getIsLeaderBehind()) {
+      return "the leader [%s] was restored to below this cluster's epoch, so this cluster may hold the only copy of later writes. Save their documents, and send POST /_failover/accept_loss to this cluster, which then copies all indices again"
+          .formatted(cluster.getLeader());
+    }
     List<IndexInfo> keptIndices = AbandonedTails.listKeptIndices(state);
     return keptIndices.isEmpty()
         ? null
-        : "the leader [%s] has accepted the loss of the indices %s, of which this cluster may hold the only copy. Save their documents, and send POST /_failover/accept_loss to this cluster"
+        : "the leader [%s] has lost the indices %s, of which this cluster may hold the only copy. Save their documents, and send POST /_failover/accept_loss to this cluster"
             .formatted(
                 cluster.getLeader(), listNames(keptIndices.stream().map(IndexInfo::getName)));
   }

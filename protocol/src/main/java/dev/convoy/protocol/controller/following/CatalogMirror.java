@@ -135,6 +135,7 @@ public final class CatalogMirror {
     }
     updateFrozenRole(
         Stream.concat(candidateUuids.stream(), update.getUnfrozenIndicesList().stream()).toList());
+    unlistForgottenIndices(candidateUuids);
     List<IndexInfo> revivedHiddenIndices =
         updatedIndices.values().stream()
             .filter(remote -> remote.getMergedInto() != 0 && isRetained(remote.getUuid()))
@@ -192,7 +193,6 @@ public final class CatalogMirror {
                       catalog, CatalogMarks.formatKey(origin), origin.getVersion()));
         });
     Completeness.copyFromLeader(transaction, leader);
-    AbandonedTails.removeIndices(transaction);
   }
 
   /**
@@ -287,7 +287,7 @@ public final class CatalogMirror {
         || PendingDeletions.findTombstone(transaction.getState(), index).isPresent()
         || ExpiredGenerations.wasKnown(updatedStreams.get(index.getStream()), index)
         || (CatalogMarks.covers(leader.getCatalog().getSeenVersionsMap(), index.getOrigin())
-            && !leader.getCatalog().getPartial())
+            && (!leader.getCatalog().getPartial() || leader.getCatalog().getIsWholeInScope()))
         || wasReportedToLeader(index);
   }
 
@@ -308,21 +308,45 @@ public final class CatalogMirror {
 
   /**
    * Returns whether the leader created {@code index} and was restored to before that. From {@link
-   * FeatureLevel#BRANCHES} on, it would have refused the poll.
+   * FeatureLevel#BRANCHES} on, it would have refused the poll, unless its scope is limited.
    */
   private boolean isForgotten(IndexInfo index) {
     IndexOrigin origin = index.getOrigin();
     return index.hasFollow()
-        && origin.getIncarnation() == 0
-        && origin.getEpoch() == leader.getEpoch()
+        && (isRestoredForLimitedScope()
+            || (origin.getIncarnation() == 0 && origin.getEpoch() == leader.getEpoch()))
         && !CatalogMarks.covers(leader.getCatalog().getSeenVersionsMap(), origin);
+  }
+
+  /** Returns whether the leader of a limited scope lacks changes that it has sent before. */
+  private boolean isRestoredForLimitedScope() {
+    return leader.getCatalog().getHasLimitedScope()
+        && !CatalogMarks.coversAll(
+            leader.getCatalog().getSeenVersionsMap(),
+            transaction.getCluster().getCatalog().getSeenVersionsMap());
+  }
+
+  /** Leaves those that no leader will adopt to {@link AbandonedTails}. */
+  private void unlistForgottenIndices(List<Long> candidateUuids) {
+    if (!isRestoredForLimitedScope()) {
+      return;
+    }
+    for (long uuid : candidateUuids) {
+      IndexInfo index = findFollowedIndex(uuid);
+      if (index != null && !updatedIndices.containsKey(uuid)) {
+        IndexInfo.Builder unlisted = index.toBuilder();
+        unlisted.getFollowBuilder().clearListedEpoch();
+        transaction.putIndex(unlisted.build());
+      }
+    }
   }
 
   /** Their marks stay, so that the leader requests this catalog once polls carry marks. */
   private List<IndexOrigin> listForgottenOrigins() {
     ClusterState state = transaction.getState();
     Map<String, Long> marks = state.cluster().getCatalog().getSeenVersionsMap();
-    return CatalogMarks.coversReader(leader.getCatalog(), state.cluster().getName(), marks)
+    return leader.getCatalog().getHasLimitedScope()
+            || CatalogMarks.coversReader(leader.getCatalog(), state.cluster().getName(), marks)
         ? List.of()
         : state.unfrozenIndices().values().stream()
             .filter(this::isForgotten)

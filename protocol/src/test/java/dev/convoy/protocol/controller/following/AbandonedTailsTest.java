@@ -3,12 +3,18 @@ package dev.convoy.protocol.controller.following;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.AbandonedBranches;
+import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.leadership.Completeness;
+import dev.convoy.protocol.controller.leadership.Incarnations;
 import dev.convoy.protocol.controller.merge.TailSources;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,5 +63,44 @@ class AbandonedTailsTest {
         .isEqualTo(isDiscarded);
     assertThat(partner.getState().indicesByName()).containsKey("shared");
     assertThat(partner.getState().indicesByName().containsKey("lost")).isEqualTo(!isDiscarded);
+  }
+
+  @Test
+  void limitedFollowerKeepsWhatItsRestoredLeaderHasForgotten() {
+    home.update(Completeness::trackLineage);
+    home.create("shared");
+    ClusterState backup = home.getState();
+    home.create("forgotten");
+    partner.follow(home, "*");
+    home.restoreState(backup);
+    home.update(Completeness::markComplete);
+
+    mirrorLimitedSnapshot(home);
+    mirrorLimitedSnapshot(home);
+
+    assertThat(AbandonedTails.listKeptIndices(partner.getState()))
+        .map(IndexInfo::getName)
+        .containsExactly("forgotten");
+    partner.update(TailSources::acceptLoss);
+    assertThat(partner.getState().indicesByName()).containsOnlyKeys("shared");
+
+    var lostBranch = new Branch(Epochs.FIRST, backup.cluster().getIncarnation());
+    assertThat(AbandonedTails.getBranches(partner.getState().cluster()).contains(lostBranch))
+        .isTrue();
+    home.update(transaction -> Incarnations.beginAbove(transaction, 0));
+    mirrorLimitedSnapshot(home);
+    assertThat(AbandonedTails.getBranches(partner.getState().cluster()))
+        .isEqualTo(AbandonedBranches.NONE);
+  }
+
+  private void mirrorLimitedSnapshot(ControllerFixture leader) {
+    MetadataDelta.Builder snapshot = leader.exportCatalog(0, "partner").toBuilder().clearChanges();
+    snapshot
+        .getClusterBuilder()
+        .getCatalogBuilder()
+        .setPartial(true)
+        .setHasLimitedScope(true)
+        .setIsWholeInScope(true);
+    partner.update(transaction -> CatalogMirror.apply(transaction, snapshot.build()));
   }
 }

@@ -2,15 +2,18 @@ package dev.convoy.server.api.catalog;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataNode;
+import dev.convoy.server.metadata.client.CatalogBarrier;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.rest.FailoverStatus;
 import java.time.Duration;
@@ -60,15 +63,28 @@ public final class FailoverEndpoints {
                 .promote(request.getBoolean("force", false))
                 .thenCompose(
                     _ -> waitUntilWritable(System.nanoTime() + LEASE_WAIT_TIMEOUT.toNanos())));
-    router.add(
-        "POST",
-        "/_failover/accept_loss",
-        Privilege.ADMIN,
-        Set.of(),
-        _ ->
-            CatalogEndpoints.submitCommands(
-                metadata, List.of(Command.newBuilder().setAcceptLoss(true))));
+    router.add("POST", "/_failover/accept_loss", Privilege.ADMIN, Set.of(), this::acceptLoss);
     router.add("POST", "/_failover/mark_restored", Privilege.ADMIN, Set.of(), _ -> markRestored());
+  }
+
+  /** A restricted follower consents to what its leader lacks, so it needs the current leader. */
+  private CompletableFuture<RestResponse> acceptLoss(RestRequest request) {
+    return CatalogBarrier.poll(
+            () -> {
+              ClusterInfo cluster = metadata.getState().cluster();
+              return !cluster.getCatalog().getHasLimitedScope()
+                  || Leadership.isLeader(cluster)
+                  || cluster.getCatalog().getIsLeaderBehind()
+                  || metadata.getCatalogFreshAtNanos() >= request.receivedNanos();
+            },
+            CatalogBarrier.TIMEOUT,
+            Runnable::run,
+            () ->
+                ConvoyException.shardUnavailable("no leader has confirmed this follower's catalog"))
+        .thenCompose(
+            _ ->
+                CatalogEndpoints.submitCommands(
+                    metadata, List.of(Command.newBuilder().setAcceptLoss(true))));
   }
 
   private CompletableFuture<RestResponse> markRestored() {

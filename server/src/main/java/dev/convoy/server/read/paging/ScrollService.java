@@ -228,6 +228,9 @@ public final class ScrollService {
     if (request.context().isCancelled()) {
       throw new ConvoyException(ErrorCode.SEARCH_CANCELLED, "the client has disconnected");
     }
+    if (id.pageNumber == ScrollPosition.FIRST_PAGE) {
+      request.context().replaceAbortError(ScrollPosition.createLostPageError());
+    }
     return sendOperation(Operation.ADVANCE, id, keepAlive, page.next)
         .thenApply(_ -> page.response)
         .exceptionallyCompose(
