@@ -47,7 +47,7 @@ final class DocumentParser {
     Mapping documentMapping = document.getMapping();
     converter.startDocument(
         !index.getStream().isEmpty(),
-        skipsViolations,
+        skipsViolations ? document::addViolation : null,
         field -> documentMapping.ignoresMalformed(field, index.getSettingsMap()));
     var counter = new IndexedByteCounter(maxIndexedBytes);
     for (int value = 0; value < document.getValueCount(); value++) {
@@ -61,9 +61,6 @@ final class DocumentParser {
     }
     document.indexedBytes = counter.byteCount;
     document.misreadDateError = converter.getMisreadDateError();
-    if (document.violation == null) {
-      document.violation = converter.getViolation();
-    }
     return document;
   }
 

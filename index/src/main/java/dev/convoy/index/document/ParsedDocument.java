@@ -4,7 +4,9 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,8 @@ public final class ParsedDocument {
 
   /** The error of the first value that was left unindexed because it violates the mapping. */
   @Nullable ConvoyException violation;
+
+  private Set<String> unindexedPaths = Set.of();
 
   private final Mapping mapping;
   private Binding[] bindings = new Binding[INITIAL_CAPACITY];
@@ -67,6 +71,19 @@ public final class ParsedDocument {
     if (misreadDateError != null) {
       throw misreadDateError;
     }
+  }
+
+  /** Records that the value at {@code path} is left unindexed because of {@code error}. */
+  void addViolation(String path, ConvoyException error) {
+    if (violation == null) {
+      violation = error;
+      unindexedPaths = new HashSet<>();
+    }
+    unindexedPaths.add(path);
+  }
+
+  public Set<String> listUnindexedPaths() {
+    return unindexedPaths;
   }
 
   /** Returns why the first violating value was left unindexed, or null if none was. */

@@ -227,7 +227,7 @@ final class StructureParser {
       parts.forEach(this::addValue);
     } catch (IllegalArgumentException malformed) {
       if (!mapping.ignoresMalformed(field, index.getSettingsMap())) {
-        reportViolation(ValueConverter.createError(field, malformed.getMessage()));
+        reportViolation(field.name(), ValueConverter.createError(field, malformed.getMessage()));
       }
       while (parser.streamReadContext().getNestingDepth() > outerDepth) {
         parser.nextToken();
@@ -300,17 +300,15 @@ final class StructureParser {
 
   /** Leaves the current value unindexed, or throws {@code error}. */
   private void skipViolatingValue(String path, ConvoyException error) {
-    reportViolation(error);
+    reportViolation(path, error);
     parseUnindexed(path.hashCode());
   }
 
-  private void reportViolation(ConvoyException error) {
+  private void reportViolation(String path, ConvoyException error) {
     if (!skipsViolations) {
       throw error;
     }
-    if (document.violation == null) {
-      document.violation = error;
-    }
+    document.addViolation(path, error);
   }
 
   private void parseUnindexed(int pathHash) {

@@ -15,6 +15,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
@@ -38,8 +39,7 @@ public final class ValueConverter {
   private boolean hasFirstCoordinate;
   private boolean requiresTimestamp;
   private Predicate<MappedField> ignoresMalformed = MappedField::ignoreMalformed;
-  private boolean skipsViolations;
-  private @Nullable ConvoyException violation;
+  private @Nullable BiConsumer<String, ConvoyException> violationListener;
   private @Nullable ConvoyException misreadDateError;
 
   /**
@@ -57,24 +57,25 @@ public final class ValueConverter {
   }
 
   public void startDocument() {
-    startDocument(false, false, MappedField::ignoreMalformed);
+    startDocument(false, null, MappedField::ignoreMalformed);
   }
 
-  /** If {@code inStream}, a malformed {@code @timestamp} is never skipped. */
+  /**
+   * If {@code inStream}, a malformed {@code @timestamp} is never skipped.
+   *
+   * @param listener if present, gets the field and error of each other malformed value, which is
+   *     then skipped
+   */
   void startDocument(
-      boolean inStream, boolean skipsMalformedValues, Predicate<MappedField> isLenientField) {
+      boolean inStream,
+      @Nullable BiConsumer<String, ConvoyException> listener,
+      Predicate<MappedField> isLenientField) {
     ignoresMalformed = isLenientField;
-    skipsViolations = skipsMalformedValues;
-    violation = null;
+    violationListener = listener;
     requiresTimestamp = inStream;
     misreadDateError = null;
     unescaper.releaseLargeBuffer();
     hasFirstCoordinate = false;
-  }
-
-  /** See {@link ParsedDocument#violation}. */
-  @Nullable ConvoyException getViolation() {
-    return violation;
   }
 
   /** See {@link ParsedDocument#misreadDateError}. Only a validating converter finds one. */
@@ -157,10 +158,10 @@ public final class ValueConverter {
         ConvoyException error =
             createError(
                 field, "%.400s. Preview of field's value: '%s'".formatted(e.getMessage(), preview));
-        if (!skipsViolations || isRequiredTimestamp(field)) {
+        if (violationListener == null || isRequiredTimestamp(field)) {
           throw error;
         }
-        violation = violation == null ? error : violation;
+        violationListener.accept(field.name(), error);
       }
     }
   }

@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Translates one step of a tail merge into operations. */
@@ -31,6 +33,7 @@ final class MergePlan implements MergeWriter {
   private final IndexInfo index;
   private final DocumentView logged;
   private @Nullable RecordBatch unchangedRecords;
+  private final Set<String> unindexedPaths = new HashSet<>();
   private boolean isDiscarded;
 
   MergePlan(RecordPlan plan, IndexInfo index, DocumentView logged) {
@@ -105,10 +108,9 @@ final class MergePlan implements MergeWriter {
       plan.addNoop(current, Math.max(current.version(), record.version()), section);
       return null;
     }
-    ParsedDocument document = record.isLive() ? plan.parseMergedSource(source) : null;
+    ParsedDocument document = record.isLive() ? parseSource(source) : null;
     if (needsGarbage && current == null) {
-      plan.addOperation(
-          Kind.INDEX, id, null, plan.parseMergedSource(new byte[] {'{', '}'}), version, section);
+      plan.addOperation(Kind.INDEX, id, null, parseSource(new byte[] {'{', '}'}), version, section);
       current = findDocument(id);
     }
     plan.addOperation(
@@ -137,7 +139,7 @@ final class MergePlan implements MergeWriter {
 
   @Override
   public @Nullable String putDocument(String id, ByteString source) {
-    ParsedDocument document = plan.parseMergedSource(source.toByteArray());
+    ParsedDocument document = parseSource(source.toByteArray());
     StoredDocument current = findDocument(id);
     plan.addOperation(
         Kind.INDEX, id, current, document, RecordPlan.computeNextVersion(current), null);
@@ -147,7 +149,7 @@ final class MergePlan implements MergeWriter {
   @Override
   public @Nullable String putVersionedDocument(
       String id, ByteString source, ExternalVersion version) {
-    ParsedDocument document = plan.parseMergedSource(source.toByteArray());
+    ParsedDocument document = parseSource(source.toByteArray());
     var section =
         new MergeSection.Versioned(
             version.allowsEqual(), findRecord(id).origins().findFirstPut(version));
@@ -164,6 +166,22 @@ final class MergePlan implements MergeWriter {
   @Override
   public void putReset() {
     plan.addNoop(null, new MergeSection.Reset());
+  }
+
+  @Override
+  public Set<String> listUnindexedPaths() {
+    return unindexedPaths;
+  }
+
+  private ParsedDocument parseSource(byte[] source) {
+    try {
+      ParsedDocument document = plan.parseMergedSource(source);
+      unindexedPaths.addAll(document.listUnindexedPaths());
+      return document;
+    } catch (ConvoyException refusal) {
+      unindexedPaths.add("");
+      throw refusal;
+    }
   }
 
   @Override

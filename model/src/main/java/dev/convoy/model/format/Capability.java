@@ -26,6 +26,9 @@ public enum Capability {
   /** The impairments THROTTLED, CPU_STEAL and SLOW_COMMITS. */
   SLOW_NODES(FeatureLevel.CAPABILITIES),
 
+  /** The catalog lists the values that merges could not index, whose reads are incomplete. */
+  UNINDEXED_VALUES(FeatureLevel.CORRECTIONS),
+
   /** A node's hits have the names of their matching queries. */
   NAMED_QUERIES(FeatureLevel.CAPABILITIES),
 

@@ -5,6 +5,7 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RecordBatch;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,14 @@ public interface MergeWriter extends DocumentView {
 
   /** Plans a reset as the record's last operation. Its end can become a compaction point. */
   void putReset();
+
+  /**
+   * Returns the paths of the values that the planned puts leave unindexed. The empty path stands
+   * for a document that was refused as a whole.
+   */
+  default Set<String> listUnindexedPaths() {
+    return Set.of();
+  }
 
   /** Drops everything that was planned. */
   void discard();

@@ -30,6 +30,14 @@ final class CatalogFilter {
         .setSkipsIndices(true)
         .clearFollowedPatterns()
         .clearSkippedNames();
+    limited
+        .getClusterBuilder()
+        .getLeadershipBuilder()
+        .clearUnindexedValues()
+        .addAllUnindexedValues(
+            update.getCluster().getLeadership().getUnindexedValuesList().stream()
+                .filter(entry -> scope.includesIndex(state, entry.getIndexUuid()))
+                .toList());
     update.getIndicesList().stream().filter(scope::includesIndex).forEach(limited::addIndices);
     update.getStreamsList().stream()
         .filter(stream -> scope.includesName(stream.getName()))

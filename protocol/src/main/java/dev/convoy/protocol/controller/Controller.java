@@ -25,6 +25,7 @@ import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
 import dev.convoy.protocol.controller.lifecycle.Retention;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.merge.TailSources;
+import dev.convoy.protocol.controller.merge.UnindexedPaths;
 import dev.convoy.protocol.controller.placement.Nodes;
 import dev.convoy.protocol.controller.placement.Rebalancer;
 import dev.convoy.protocol.controller.placement.Reports;
@@ -264,6 +265,8 @@ public final class Controller {
       case RECORD_ORPHANED_INDICES ->
           MetadataRollbacks.recordOrphans(transaction, command.getRecordOrphanedIndices());
       case ACCEPT_METADATA_ROLLBACK -> MetadataRollbacks.acceptRollback(transaction);
+      case RECORD_UNINDEXED_VALUES ->
+          UnindexedPaths.record(transaction, command.getRecordUnindexedValues());
       case ACCEPT_LOSS -> TailSources.acceptLoss(transaction);
       case SNAPSHOT -> SnapshotCommands.apply(transaction, command.getSnapshot(), result);
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");

@@ -57,6 +57,7 @@ public final class CatalogLeases {
           RAISE_FEATURE_LEVEL,
           RECORD_SKIPPED_REFRESH,
           RECORD_TIME_RANGES,
+          RECORD_UNINDEXED_VALUES,
           REGISTER_NODE,
           REPORT_SHARDS,
           SET_DISK_LEVEL,

@@ -2,6 +2,9 @@ package dev.convoy.protocol.merge;
 
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.proto.Command;
+import dev.convoy.protocol.controller.merge.UnindexedPaths;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A step on a primary that logs nothing until every conflict that it causes is in the conflict
- * stream.
+ * stream, and the catalog lists every value that it leaves unindexed.
  */
 final class DisplacingStep<T> {
   private final MergeHost host;
@@ -26,7 +29,7 @@ final class DisplacingStep<T> {
     T planStep(MergeWriter writer, List<@Nullable Conflict> conflicts);
   }
 
-  private record Outcome<T>(T result, List<Conflict> unrecorded) {}
+  private record Outcome<T>(T result, List<Conflict> unrecorded, Set<String> unindexedPaths) {}
 
   DisplacingStep(MergeHost host, ShardId shardId, long term, Planner<T> planner) {
     this.host = host;
@@ -47,8 +50,21 @@ final class DisplacingStep<T> {
             return;
           }
           outcome.unrecorded.forEach(conflict -> recordedKeys.add(conflict.key()));
-          host.recordConflicts(outcome.unrecorded, () -> runStep(next));
+          host.recordConflicts(
+              outcome.unrecorded,
+              () -> recordUnindexedPaths(outcome.unindexedPaths, () -> runStep(next)));
         });
+  }
+
+  private void recordUnindexedPaths(Set<String> paths, MergeHost.Continuation next)
+      throws IOException {
+    Command command =
+        UnindexedPaths.findMissingCommand(host.getState().cluster(), shardId.indexUuid(), paths);
+    if (command == null) {
+      next.run();
+    } else {
+      host.submitCommand(command, next);
+    }
   }
 
   private Outcome<T> planUnlessUnrecorded(MergeWriter writer) {
@@ -63,6 +79,6 @@ final class DisplacingStep<T> {
     if (!unrecorded.isEmpty()) {
       writer.discard();
     }
-    return new Outcome<>(result, unrecorded);
+    return new Outcome<>(result, unrecorded, writer.listUnindexedPaths());
   }
 }

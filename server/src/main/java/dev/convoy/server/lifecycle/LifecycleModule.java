@@ -3,6 +3,7 @@ package dev.convoy.server.lifecycle;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.lifecycle.LifecyclePolicies;
+import dev.convoy.protocol.read.UnindexedReads;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
@@ -64,6 +65,8 @@ public final class LifecycleModule implements Closeable {
     monitor.addHealthCheck("index_template", this::findTemplateProblem);
     monitor.addHealthCheck(
         "split_name", () -> IndexLookup.getSplitNames(metadata.getState()).findProblem());
+    monitor.addHealthCheck(
+        "unindexed_values", () -> UnindexedReads.findProblem(metadata.getState()));
     monitor.addInformationalHealthCheck(
         "recovered_member",
         () -> IndexLookup.getSplitNames(metadata.getState()).findRecoveredMember());

@@ -101,6 +101,8 @@ public final class Completeness {
                 .setCompletionId(source.getCompletionId())
                 .setBaseIncarnation(source.getBaseIncarnation())
                 .setCatalogUnverifiedSince(source.getCatalogUnverifiedSince())
+                .clearUnindexedValues()
+                .addAllUnindexedValues(source.getUnindexedValuesList())
                 .clearExcludedMembers()
                 .addAllExcludedMembers(
                     Lists.copyWithout(source.getExcludedMembersList(), cluster.getName())));

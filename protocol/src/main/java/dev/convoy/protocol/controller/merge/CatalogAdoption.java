@@ -126,6 +126,7 @@ public final class CatalogAdoption {
             .toList());
     DisputedRetention.holdAdoptedIndices(transaction, before, source, adoption.listMissingUuids());
     MergedRetention.protectAdoptedTemplates(transaction, before, source);
+    UnindexedPaths.mergeEntries(transaction, source.cluster());
     mergeMarks(transaction, source.cluster());
     PromotionLeases.addLeases(transaction, source);
     MemberReports.onCatalogMerged(transaction, source.cluster());

@@ -237,6 +237,7 @@ public final class TailSources {
     }
     RoleChanges.finishChange(transaction);
     Completeness.acceptLoss(transaction);
+    UnindexedPaths.acceptLoss(transaction);
     for (IndexInfo index : transaction.getState().indices().values()) {
       if (index.getIncomplete()) {
         transaction.putIndex(

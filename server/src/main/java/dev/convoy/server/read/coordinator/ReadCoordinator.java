@@ -12,6 +12,7 @@ import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.MinCheckpoint;
 import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.read.RemovalWatch;
+import dev.convoy.protocol.read.UnindexedReads;
 import dev.convoy.protocol.read.Violation;
 import dev.convoy.server.http.MissingTargetException;
 import dev.convoy.server.metadata.client.CatalogBarrier;
@@ -200,10 +201,23 @@ public record ReadCoordinator(
               .formatted(omittedName));
     }
     String omission = IndexLookup.getSplitNames(state).findOmission(() -> plan.listNames(state));
-    Freshness target = omission == null ? catalog : catalog.combine(new Freshness(0, false, true));
+    UnindexedReads.Omission unindexed =
+        UnindexedReads.findOmission(
+            state, () -> plan.listNames(state), plan.read::mayReadPath, options.minCheckpoint());
+    Freshness target =
+        omission == null && unindexed == null
+            ? catalog
+            : catalog.combine(new Freshness(0, false, true));
     if (omission != null && promise.findViolation(target) != null) {
       throw new ConvoyException(
           ErrorCode.STALE_COPY, omission + "; read both, or see [allow_incomplete]");
+    }
+    if (unindexed != null
+        && (promise.findViolation(target) != null
+            || (unindexed.affectsToken()
+                && !options.requirements().promise().allowsIncomplete()))) {
+      throw new ConvoyException(
+          ErrorCode.STALE_COPY, unindexed.reason() + "; see health, or [allow_incomplete]");
     }
     var requirements = new ReadRequirements(promise, options.requirements().pin());
     // If every copy declines, the next attempt takes any of them.

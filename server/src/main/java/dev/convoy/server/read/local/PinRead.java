@@ -5,6 +5,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.transport.Action;
 import java.util.HashSet;
@@ -32,6 +33,12 @@ public record PinRead(LocalReader node, Pin pin, Freshness catalog, long created
     long encoded = input.readVarLong();
     var catalog = new Freshness(encoded < 0 ? ~encoded : encoded, false, encoded < 0);
     return new PinRead(node, pin, catalog, System.nanoTime());
+  }
+
+  /** The searches of a point in time are not known yet. */
+  @Override
+  public boolean mayReadPath(IndexInfo index, String path) {
+    return true;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.convoy.server.read.local;
 
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.FieldMentions;
 import dev.convoy.index.search.FieldResolver;
 import dev.convoy.index.search.IndexAliases;
 import dev.convoy.index.search.PartialResult;
@@ -51,6 +53,11 @@ public record SearchRead(SearchRequest request, boolean isFinal)
   public static boolean mayQueryAliases(SearchRequest search, ClusterState state) {
     return IndexAliases.mayBeQueriedBy(search.body())
         && !state.listResources(Resource.Kind.ALIAS).isEmpty();
+  }
+
+  @Override
+  public boolean mayReadPath(IndexInfo index, String path) {
+    return FieldMentions.mayReadPath(request.body(), Mapping.parse(index.getMappingJson()), path);
   }
 
   @Override

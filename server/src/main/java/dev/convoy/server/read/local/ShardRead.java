@@ -3,6 +3,7 @@ package dev.convoy.server.read.local;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.transport.Action;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,14 @@ public interface ShardRead<R> {
    */
   default boolean isShort() {
     return false;
+  }
+
+  /**
+   * Returns whether the result can depend on what {@code index} has indexed at or below {@code
+   * path}. The empty path stands for whole documents.
+   */
+  default boolean mayReadPath(IndexInfo index, String path) {
+    return path.isEmpty();
   }
 
   /** Returns whether the aliases of the catalog can change the result, apart from the target. */

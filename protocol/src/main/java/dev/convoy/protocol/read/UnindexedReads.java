@@ -1,0 +1,85 @@
+package dev.convoy.protocol.read;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.UnindexedValues;
+import dev.convoy.protocol.controller.merge.UnindexedPaths;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the reads that may miss an acknowledged value of the {@link UnindexedPaths}. */
+public final class UnindexedReads {
+  private UnindexedReads() {}
+
+  /**
+   * Why a read is incomplete.
+   *
+   * @param affectsToken whether the write of the read's {@code min_checkpoint} may be the missed
+   *     one
+   */
+  public record Omission(String reason, boolean affectsToken) {}
+
+  /**
+   * Returns null if the read misses nothing.
+   *
+   * @param readNames supplies the streams and plain indices of the read
+   * @param readsPath tells whether the read's result can depend on a path's values in an index
+   */
+  public static @Nullable Omission findOmission(
+      ClusterState state,
+      Supplier<Set<String>> readNames,
+      BiPredicate<IndexInfo, String> readsPath,
+      MinCheckpoint checkpoint) {
+    if (UnindexedPaths.listEntries(state.cluster()).isEmpty()) {
+      return null;
+    }
+    Set<String> names = readNames.get();
+    Omission omission = null;
+    for (UnindexedValues entry : UnindexedPaths.listEntries(state.cluster())) {
+      IndexInfo index = state.findIndex(entry.getIndexUuid());
+      if (index != null
+          && names.contains(ClusterState.getAccessName(index))
+          && entry.getPathsList().stream().anyMatch(path -> readsPath.test(index, path))) {
+        omission =
+            new Omission(describeEntry(index, entry), precedesMerge(checkpoint, index, entry));
+        if (omission.affectsToken) {
+          break;
+        }
+      }
+    }
+    return omission;
+  }
+
+  /** Returns the description of one entry and its remedy, or null if there is none. */
+  public static @Nullable String findProblem(ClusterState state) {
+    for (UnindexedValues entry : UnindexedPaths.listEntries(state.cluster())) {
+      IndexInfo index = state.findIndex(entry.getIndexUuid());
+      if (index != null) {
+        return describeEntry(index, entry)
+            + ". Correct them from [convoy-conflicts], and send POST /_failover/accept_loss to the leader";
+      }
+    }
+    return null;
+  }
+
+  private static boolean precedesMerge(
+      MinCheckpoint checkpoint, IndexInfo index, UnindexedValues entry) {
+    var mergeBranch = new Branch(entry.getEpoch(), entry.getIncarnation());
+    return checkpoint.token().hasPositions()
+        || IntStream.range(0, index.getShardCount())
+            .mapToObj(shard -> checkpoint.getMarks(index, shard))
+            .flatMap(marks -> marks.getEnds().keySet().stream())
+            .anyMatch(branch -> branch.compareTo(mergeBranch) < 0);
+  }
+
+  private static String describeEntry(IndexInfo index, UnindexedValues entry) {
+    return "a merge could not index %s in [%s]"
+        .formatted(
+            entry.getPathsList().contains("") ? "documents" : "values of " + entry.getPathsList(),
+            index.getName());
+  }
+}
