@@ -1,12 +1,13 @@
 # admin-2: after a restore from a backup, a cluster neither expires nor reports its earlier snapshots
 
-Status: open
+Status: fixed
 
-- **Found by** a model tester of the operator's tools, on real processes. Kind: deleted documents stay, and a wrong `_erasure` report. It takes the runbook for a restored region, or file-copied controllers.
-- **Promise.** A policy's retention applies after each successful snapshot, and `_erasure` names the repositories in which the cluster has snapshots (snapshots.md). "Keep the retention within your deadline" relies on both.
-- **How it shows.** A policy has `max_count: 1`. After `mark_restored`, `accept_loss` and `owner_uuid`, its snapshot from before the restore stays for good, with green health. Its deletion gets 400, "only the cluster that took snapshot [...] can delete it. If that
-  cluster [home] is gone", although `home` answers. Once the later snapshots are deleted, `_erasure` names no repository, and the old snapshot still restores a deleted document.
-- **Cause.** `RepositoryRules.formatWriterDirectory` uses the `cluster_uuid`, which each restore changes. Retention, deletions and `snapshot_count` cover only the current directory.
-  The next snapshot also copies every object again. A former leader that has accepted the loss of a damaged shard was seen to take a new UUID too, without any restore.
-- **Suggested fix** (not tested). Record the former UUIDs. Let `_erasure` and health name their directories while those have snapshots. Once `cluster.object_store.owner_uuid` names this cluster, apply retention and deletions to them too.
-- **Test.** `system-tests/cases/snapshots/admin_2_restored_cluster_abandons_its_snapshots.py`
+- **Found by** a model tester of the operator's tools. Kind: deleted documents stay, and a wrong `_erasure` report. It takes the runbook for a restored region.
+- **How it showed.** With `max_count: 1`, the snapshot from before the restore stayed for good. Its deletion got 400, and `_erasure` named no repository.
+- **Cause.** A cluster writes under its `cluster_uuid`, which each restore changes. Retention, deletions and the count covered only the current directory.
+- **Fix.** Each catalog names the cluster's former directories, and their snapshots count for `_erasure`. Once `owner_uuid` names the cluster, its next operation takes them into its own catalog (`FormerCatalogs`).
+  Retention and deletions then apply. If such a directory gets another catalog, its writer still runs, and the adoption is void for good. Adoption needs feature level 5.
+- **Rejected.** Writing catalogs into the former directory: a restore sets the attempt numbers back, which order them. Sharing objects with adopted snapshots: an operator may delete that directory as a whole.
+- **What remains.** A cluster knows its original UUID and those that its repositories' catalogs have recorded. It does not know another restore of the same backup, or the UUIDs between two restores under 0.4.0.
+- **Tests.** `RepositoryAttemptTest.restoredClusterCountsItsEarlierSnapshotsAndRemovesThemAsTheOwner`, `RepositoryAttemptTest.originalThatStillRunsGetsItsDirectoryBack`
+- **Script.** `system-tests/cases/snapshots/admin_2_restored_cluster_abandons_its_snapshots.py`

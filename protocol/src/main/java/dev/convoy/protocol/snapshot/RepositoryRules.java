@@ -2,6 +2,7 @@ package dev.convoy.protocol.snapshot;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.RepositoryCatalog;
 import dev.convoy.model.proto.RepositoryOperation;
@@ -11,12 +12,15 @@ import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.SnapshotRetention;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.store.ObjectKey;
+import dev.convoy.protocol.store.StoreOwnership;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +55,37 @@ public final class RepositoryRules {
   /** A cluster that learns of its restore has a new UUID, and so begins another directory. */
   public static String formatWriterDirectory(ClusterInfo cluster) {
     return cluster.getUuid() + "/";
+  }
+
+  /**
+   * Returns the directories of {@code cluster} before its restores, as far as its state shows them.
+   * Their catalogs name further ones.
+   */
+  public static SortedSet<String> listFormerDirectories(
+      ClusterInfo cluster, SnapshotRepository repository) {
+    SortedSet<String> directories = new TreeSet<>();
+    if (!cluster.getBoot().getOriginalUuid().isEmpty()) {
+      directories.add(cluster.getBoot().getOriginalUuid() + "/");
+    }
+    if (!repository.getCatalogKey().isEmpty()) {
+      directories.add(getWriterDirectory(repository.getCatalogKey()));
+    }
+    directories.remove(formatWriterDirectory(cluster));
+    return directories;
+  }
+
+  /** The original of a restored cluster may still run, until an operator names the owner. */
+  public static boolean mayAdoptSnapshots(ClusterInfo cluster) {
+    return Capability.ADOPTED_SNAPSHOTS.isActive(cluster) && StoreOwnership.mayOwn(cluster);
+  }
+
+  /** Returns the number of the attempt that wrote the catalog {@code catalogKey}. */
+  public static long getAttemptNumber(String catalogKey) {
+    return ObjectKey.parse(catalogKey).generation();
+  }
+
+  public static String getWriterDirectory(String key) {
+    return key.substring(0, key.indexOf('/') + 1);
   }
 
   public static String formatCatalogDirectory(String writerDirectory) {

@@ -59,7 +59,7 @@ final class RepositoryAttempt {
   private final RepositoryReader reader;
   private final CommitRepository objects;
   private final Runnable currencyCheck;
-  private String knownCatalogKey = "";
+  private final AttemptReport.Failure.Builder knownState = AttemptReport.Failure.newBuilder();
 
   /** {@code currencyCheck} throws once the attempt is replaced, which only saves work. */
   RepositoryAttempt(
@@ -79,41 +79,58 @@ final class RepositoryAttempt {
   AttemptReport.Success run(Capture capture) throws IOException, InterruptedException {
     RepositoryReader.Catalog base = reader.readLatestCatalog(writerDirectory);
     RepositoryRules.checkBase(repository, writerDirectory, base.key(), base.content());
+    boolean writesCatalog = !operation.getHasStoredCatalog() || base.key() == null;
+    boolean adopts = writesCatalog && operation.getAdoptsSnapshots();
+    FormerCatalogs former =
+        new FormerCatalogs(
+            reader, writerDirectory, base.content(), operation.getFormerDirectoriesList());
+    RepositoryCatalog previous = former.extendCatalog(adopts);
+    int unadoptedCount = former.countUnadoptedSnapshots(previous);
+    knownState.setSnapshotCount(previous.getSnapshotsCount() + unadoptedCount);
     // A replaced attempt of this operation may yet write a catalog above that of another.
     if (base.key() != null && base.content().getOperationId() != operation.getId()) {
-      knownCatalogKey = base.key().toString();
+      knownState.setCatalogKey(base.key().toString());
     }
-    List<SnapshotEntry> snapshots =
-        new ArrayList<>(RepositoryRules.listKeptSnapshots(operation, base.content()));
-    if (operation.hasCreation() && RepositoryRules.isCreationDue(operation, base.content())) {
-      snapshots.add(
-          storeSnapshot(
-              capture.captureShards(shardIds -> findBaseCommits(base.content(), shardIds))));
+    RepositoryCatalog.Builder updated =
+        previous.toBuilder()
+            .setFormatVersion(RepositoryRules.FORMAT_VERSION)
+            .setOperationId(operation.getId())
+            .clearSnapshots()
+            .addAllSnapshots(RepositoryRules.listKeptSnapshots(operation, previous));
+    if (operation.hasCreation() && RepositoryRules.isCreationDue(operation, previous)) {
+      updated.addSnapshots(
+          storeSnapshot(capture.captureShards(shardIds -> findBaseCommits(previous, shardIds))));
     }
+    RepositoryCatalog catalog = updated.build();
     ObjectKey catalogKey =
-        operation.getHasStoredCatalog() && base.key() != null
-            ? base.key()
-            : replaceCatalog(base, snapshots);
-    knownCatalogKey = catalogKey.toString();
+        writesCatalog ? replaceCatalog(base, catalog) : Objects.requireNonNull(base.key());
+    knownState.setCatalogKey(catalogKey.toString());
     if (operation.hasRemoval()) {
-      collectGarbage(base.content().getSnapshotsList(), snapshots);
+      collectGarbage(
+          previous.getSnapshotsList(),
+          catalog.getSnapshotsList(),
+          former.listAdoptedDirectories(catalog));
     }
     return AttemptReport.Success.newBuilder()
         .setCatalogKey(catalogKey.toString())
-        .setSnapshotCount(snapshots.size())
+        .setSnapshotCount(catalog.getSnapshotsCount() + unadoptedCount)
         .build();
   }
 
-  /** Returns the {@code catalog_key} for the report of a failure. */
-  String getKnownCatalogKey() {
-    return knownCatalogKey;
+  /** Returns what the report of a failure says about the repository's catalog. */
+  AttemptReport.Failure.Builder describeKnownState() {
+    return knownState.clone();
   }
 
+  /** Shares nothing with an adopted snapshot, whose directory an operator may delete as a whole. */
   private Map<ShardId, StoredCommit> findBaseCommits(RepositoryCatalog base, Set<ShardId> shardIds)
       throws IOException {
     Map<ShardId, StoredCommit> commits = new HashMap<>();
     for (SnapshotEntry snapshot :
-        base.getSnapshotsList().reversed().stream().limit(MAX_BASE_SNAPSHOTS).toList()) {
+        base.getSnapshotsList().reversed().stream()
+            .filter(entry -> entry.getRootKey().startsWith(writerDirectory))
+            .limit(MAX_BASE_SNAPSHOTS)
+            .toList()) {
       if (commits.size() == shardIds.size()) {
         break;
       }
@@ -152,14 +169,8 @@ final class RepositoryAttempt {
   /**
    * Of two writers that began from one base, at least one sees the other's catalog and withdraws.
    */
-  private ObjectKey replaceCatalog(RepositoryReader.Catalog base, List<SnapshotEntry> snapshots)
+  private ObjectKey replaceCatalog(RepositoryReader.Catalog base, RepositoryCatalog catalog)
       throws IOException {
-    RepositoryCatalog catalog =
-        RepositoryCatalog.newBuilder()
-            .setFormatVersion(RepositoryRules.FORMAT_VERSION)
-            .setOperationId(operation.getId())
-            .addAllSnapshots(snapshots)
-            .build();
     RepositoryReader.Catalog latest = reader.readLatestCatalog(writerDirectory);
     if (!Objects.equals(latest.key(), base.key())
         && latest.content().getOperationId() != operation.getId()) {
@@ -191,7 +202,8 @@ final class RepositoryAttempt {
     return ownKey;
   }
 
-  private void collectGarbage(List<SnapshotEntry> previous, List<SnapshotEntry> kept)
+  private void collectGarbage(
+      List<SnapshotEntry> previous, List<SnapshotEntry> kept, List<String> adoptedDirectories)
       throws IOException, InterruptedException {
     boolean scansAll = RepositoryRules.scansAllDirectories(operation);
     if (!scansAll && kept.size() == previous.size()) {
@@ -217,11 +229,12 @@ final class RepositoryAttempt {
               key -> !manifestsByDirectory.getOrDefault(key.directory(), Set.of()).contains(key))
           .forEach(key -> directories.add(key.directory()));
     }
-    String rootDirectory = RepositoryRules.formatRootDirectory(writerDirectory);
-    if (scansAll) {
-      directories.addAll(objects.getStore().listDirectories(writerDirectory));
-      directories.removeAll(
-          List.of(rootDirectory, RepositoryRules.formatCatalogDirectory(writerDirectory)));
+    List<String> writerDirectories = new ArrayList<>(adoptedDirectories);
+    writerDirectories.add(writerDirectory);
+    for (String parent : scansAll ? writerDirectories : List.<String>of()) {
+      directories.addAll(objects.getStore().listDirectories(parent));
+      directories.remove(RepositoryRules.formatRootDirectory(parent));
+      directories.remove(RepositoryRules.formatCatalogDirectory(parent));
     }
     ParallelTasks.runForEach(
         directories,
@@ -230,10 +243,11 @@ final class RepositoryAttempt {
                 directory,
                 manifestsByDirectory.getOrDefault(directory, Set.of()),
                 objects::findChunkKeys));
-    collectDirectory(
-        rootDirectory,
-        kept.stream().map(snapshot -> ObjectKey.parse(snapshot.getRootKey())).toList(),
-        _ -> List.of());
+    List<ObjectKey> roots =
+        kept.stream().map(snapshot -> ObjectKey.parse(snapshot.getRootKey())).toList();
+    for (String parent : writerDirectories) {
+      collectDirectory(RepositoryRules.formatRootDirectory(parent), roots, _ -> List.of());
+    }
   }
 
   /** Without the root of a kept snapshot, no object is known to be garbage. */
@@ -260,9 +274,12 @@ final class RepositoryAttempt {
       GarbageRules.ManifestReader<IOException> manifests)
       throws IOException {
     currencyCheck.run();
+    // Nothing writes an adopted directory, and a restore has set the numbers of attempts back.
+    long generationLimit =
+        directory.startsWith(writerDirectory) ? operation.getNumber() : Long.MAX_VALUE;
     deleteObjects(
         GarbageRules.listRepositoryGarbage(
-            operation.getNumber(), roots, objects.listObjects(directory).keySet(), manifests));
+            generationLimit, roots, objects.listObjects(directory).keySet(), manifests));
   }
 
   private static Stream<ObjectKey> streamManifests(Map<ShardId, StoredCommit> commits) {

@@ -2,6 +2,7 @@ package dev.convoy.server.snapshot;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.format.VersionRange;
@@ -9,18 +10,21 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RepositoryCatalog;
 import dev.convoy.model.proto.SnapshotEntry;
+import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.protocol.snapshot.RepositoryRules;
 import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.protocol.store.ObjectKey;
+import dev.convoy.protocol.store.StoreOwnership;
 import dev.convoy.server.metadata.client.MetadataCodec;
 import dev.convoy.server.store.CommitRepository;
 import dev.convoy.server.store.DamagedObjectException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -44,11 +48,11 @@ public record RepositoryReader(CommitRepository objects) {
 
   /** Fails if the store is unavailable, or the catalog of {@code cluster} cannot be read. */
   public Listing listSnapshots(ClusterInfo cluster) throws IOException {
-    List<SnapshotEntry> snapshots = new ArrayList<>();
+    Map<String, Catalog> catalogs = new TreeMap<>();
     SortedMap<String, String> failures = new TreeMap<>();
     for (String writerDirectory : objects.getStore().listDirectories("")) {
       try {
-        snapshots.addAll(readLatestCatalog(writerDirectory).content().getSnapshotsList());
+        catalogs.put(writerDirectory, readLatestCatalog(writerDirectory));
       } catch (CorruptDataException
           | UnsupportedFormatException
           | InvalidProtocolBufferException failure) {
@@ -58,8 +62,68 @@ public record RepositoryReader(CommitRepository objects) {
         failures.put(writerDirectory, String.valueOf(failure.getMessage()));
       }
     }
-    snapshots.sort(Comparator.comparingLong(SnapshotEntry::getStartMillis));
-    return new Listing(snapshots, failures);
+    // An adopted directory's snapshots are those of its adopter, unless it has been written since.
+    Set<String> adoptedDirectories = new HashSet<>();
+    catalogs.forEach(
+        (_, catalog) ->
+            catalog
+                .content()
+                .getAdoptedCatalogsMap()
+                .forEach(
+                    (directory, key) -> {
+                      Catalog adopted = catalogs.get(directory);
+                      if (adopted != null && Objects.toString(adopted.key(), "").equals(key)) {
+                        adoptedDirectories.add(directory);
+                      }
+                    }));
+    return new Listing(
+        catalogs.entrySet().stream()
+            .filter(entry -> !adoptedDirectories.contains(entry.getKey()))
+            .flatMap(
+                entry ->
+                    entry.getValue().content().getSnapshotsList().stream()
+                        .filter(
+                            snapshot -> {
+                              String directory =
+                                  RepositoryRules.getWriterDirectory(snapshot.getRootKey());
+                              return directory.equals(entry.getKey())
+                                  || adoptedDirectories.contains(directory);
+                            }))
+            .sorted(Comparator.comparingLong(SnapshotEntry::getStartMillis))
+            .toList(),
+        failures);
+  }
+
+  /**
+   * Fails unless a removal that {@code cluster} starts now would remove all of {@code snapshots}.
+   */
+  public void checkRemovable(
+      ClusterInfo cluster, SnapshotRepository repository, List<SnapshotEntry> snapshots)
+      throws IOException {
+    String writerDirectory = RepositoryRules.formatWriterDirectory(cluster);
+    RepositoryCatalog own = readLatestCatalog(writerDirectory).content();
+    var former =
+        new FormerCatalogs(
+            this, writerDirectory, own, RepositoryRules.listFormerDirectories(cluster, repository));
+    List<String> adopted =
+        former.listAdoptedDirectories(
+            former.extendCatalog(RepositoryRules.mayAdoptSnapshots(cluster)));
+    for (SnapshotEntry snapshot : snapshots) {
+      // The entry of a running snapshot has no root.
+      String directory = RepositoryRules.getWriterDirectory(snapshot.getRootKey());
+      if (directory.isEmpty() || directory.equals(writerDirectory) || adopted.contains(directory)) {
+        continue;
+      }
+      throw ConvoyException.illegalArgument(
+          former.containsDirectory(directory)
+              ? "snapshot [%s] is from before this cluster's restore. Deleting it needs feature level 5, and [%s] set to [%s]"
+                  .formatted(snapshot.getName(), StoreOwnership.OWNER_SETTING, cluster.getUuid())
+              : "only the cluster that took snapshot [%s] can delete it. If that cluster [%s] is gone, delete all its objects under [%s]"
+                  .formatted(
+                      snapshot.getName(),
+                      snapshot.getClusterName(),
+                      RepositoryRules.formatPrefix(repository.getLocation()) + directory));
+    }
   }
 
   public StoredSnapshot readSnapshot(SnapshotEntry snapshot) throws IOException {
@@ -129,7 +193,7 @@ public record RepositoryReader(CommitRepository objects) {
     return catalog;
   }
 
-  private @Nullable ObjectKey findLatestCatalogKey(String writerDirectory) throws IOException {
+  @Nullable ObjectKey findLatestCatalogKey(String writerDirectory) throws IOException {
     return RepositoryRules.selectLatestCatalog(listCatalogKeys(writerDirectory)).orElse(null);
   }
 }

@@ -165,9 +165,8 @@ final class RepositoryWorker implements Closeable {
           failure.toString());
       return AttemptReport.newBuilder()
           .setFailure(
-              AttemptReport.Failure.newBuilder()
+              (attempt == null ? AttemptReport.Failure.newBuilder() : attempt.describeKnownState())
                   .setReason(Objects.requireNonNullElse(failure.getMessage(), failure.toString()))
-                  .setCatalogKey(attempt == null ? "" : attempt.getKnownCatalogKey())
                   .setIsPermanent(
                       failure instanceof ConvoyException error
                           && PERMANENT_CODES.contains(error.getCode())));

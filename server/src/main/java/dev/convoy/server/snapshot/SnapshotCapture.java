@@ -25,6 +25,7 @@ import dev.convoy.server.runtime.Futures;
 import dev.convoy.server.store.CommitCheck;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.CopyTarget;
+import dev.convoy.server.store.DamagedObjectException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -60,6 +61,8 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
 
   /** A snapshot reads about this much of the objects that it shares, and lists the others. */
   private static final double MAX_VERIFIED_BYTES = 1 << 30;
+
+  private static final int MAX_REPAIRS_PER_SHARD = 3;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -228,9 +231,7 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
       commit = base;
     } else if (!commit.getManifestKey().isEmpty()) {
       try {
-        commit =
-            Futures.waitForResult(
-                store.exportCommit(shardId, createTarget(shardId, baseCheck.intactChunks())));
+        commit = exportCommit(shardId, createTarget(shardId, baseCheck.intactChunks()));
       } catch (IOException | RuntimeException failure) {
         if (findLiveCommit(shardId) == null) {
           return null;
@@ -243,6 +244,32 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
           "the stored commit of shard [" + shardId + "] was replaced by a shorter one");
     }
     return commit;
+  }
+
+  /** An object that the live store has lost is uploaded again from the shard's copies. */
+  private StoredCommit exportCommit(ShardId shardId, CopyTarget target)
+      throws IOException, InterruptedException {
+    for (int repairCount = 0; ; repairCount++) {
+      StoredCommit current = findLiveCommit(shardId);
+      try {
+        return Futures.waitForResult(store.exportCommit(shardId, target));
+      } catch (DamagedObjectException damage) {
+        if (repairCount == MAX_REPAIRS_PER_SHARD
+            || !DamagedObjectException.isProvenCauseOf(damage)) {
+          throw damage;
+        }
+        // The export has reported only the first damaged object, and this reports the others.
+        var _ = Futures.waitForResult(store.verifyCommit(shardId).handle((_, _) -> true));
+        long repairStartNanos = System.nanoTime();
+        while (current != null && current.equals(findLiveCommit(shardId))) {
+          var _ = runOperation(CopyRequest.Operation.FLUSH, Set.of(shardId));
+          if (current.equals(findLiveCommit(shardId))) {
+            waitBeforeRetry(
+                repairStartNanos, damage.getMessage() + ", and its primary has not replaced it");
+          }
+        }
+      }
+    }
   }
 
   private CommitCheck checkBase(StoredCommit base, double readRatio)

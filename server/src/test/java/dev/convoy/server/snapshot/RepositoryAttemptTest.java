@@ -11,6 +11,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.Sha256;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.AttemptReport;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.DetachedIndex;
@@ -33,6 +34,7 @@ import dev.convoy.protocol.snapshot.RepositoryRules;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.protocol.store.ObjectKey;
+import dev.convoy.protocol.store.StoreOwnership;
 import dev.convoy.server.store.CommitRepository;
 import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;
@@ -45,6 +47,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IORunnable;
 import org.junit.jupiter.api.Test;
@@ -261,6 +264,76 @@ class RepositoryAttemptTest {
     assertThat(getRepository().getOperation().hasRemoval()).isTrue();
   }
 
+  @Test
+  void restoredClusterCountsItsEarlierSnapshotsAndRemovesThemAsTheOwner() throws Exception {
+    putPolicyWithOneSnapshot();
+    String originalUuid = controller.getState().cluster().getUuid();
+    runPolicy();
+    for (String uuid : List.of("second", "third")) {
+      updateCluster(
+          cluster -> cluster.setUuid(uuid).getBootBuilder().setOriginalUuid(originalUuid));
+      runPolicy();
+    }
+    assertThat(getRepository().getSnapshotCount()).isEqualTo(3);
+    assertThatThrownBy(
+            () ->
+                openReader()
+                    .checkRemovable(
+                        controller.getState().cluster(), getRepository(), listSnapshots()))
+        .hasMessageContaining(StoreOwnership.OWNER_SETTING);
+
+    updateCluster(cluster -> cluster.putSettings(StoreOwnership.OWNER_SETTING, "third"));
+    openReader().checkRemovable(controller.getState().cluster(), getRepository(), listSnapshots());
+    createSnapshot();
+    assertThat(listSnapshots()).hasSize(4);
+    expectedIds.clear();
+    checkSnapshots();
+    runPolicy();
+
+    assertThat(listSnapshots()).hasSize(2);
+    assertThat(getRepository().getSnapshotCount()).isEqualTo(2);
+    assertThat(checkSnapshots())
+        .containsAll(objects.keySet().stream().filter(key -> !key.contains("/catalogs/")).toList())
+        .allMatch(key -> key.startsWith("third/"));
+  }
+
+  @Test
+  void originalThatStillRunsGetsItsDirectoryBack() throws Exception {
+    createSnapshot();
+    Controller original = controller;
+    String originalUuid = original.getState().cluster().getUuid();
+    updateCluster(
+        cluster ->
+            cluster
+                .setUuid("copy")
+                .putSettings(StoreOwnership.OWNER_SETTING, "copy")
+                .getBootBuilder()
+                .setOriginalUuid(originalUuid));
+    createSnapshot();
+    Controller copy = controller;
+    controller = original;
+    createSnapshot();
+    assertThat(listSnapshots()).hasSize(3);
+
+    controller = copy;
+    startOperation(
+        StartOperation.newBuilder()
+            .setRemoval(SnapshotRemoval.newBuilder().addSnapshotIds(1).setScansAll(true)));
+    finishOperation();
+
+    assertThat(listSnapshots()).hasSize(3);
+    checkSnapshots();
+  }
+
+  private void updateCluster(Consumer<ClusterInfo.Builder> change) {
+    ClusterState state = controller.getState();
+    MetadataDelta.Builder delta =
+        MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(state.cluster());
+    change.accept(delta.getClusterBuilder());
+    controller =
+        new Controller("home", state.apply(delta.build()), (mapping, _, _, _) -> mapping, random);
+  }
+
   private void putPolicyWithOneSnapshot() {
     execute(
         SnapshotCommand.newBuilder()
@@ -361,11 +434,11 @@ class RepositoryAttemptTest {
         expectedIds.add(repository.getOperation().getId());
       }
     } catch (IOException | CorruptDataException | ConvoyException failure) {
-      report
-          .getFailureBuilder()
-          .setReason(failure.getMessage())
-          .setCatalogKey(attempt.getKnownCatalogKey())
-          .setIsPermanent(failure instanceof ConvoyException);
+      report.setFailure(
+          attempt
+              .describeKnownState()
+              .setReason(failure.getMessage())
+              .setIsPermanent(failure instanceof ConvoyException));
     }
     execute(SnapshotCommand.newBuilder().setReportAttempt(report));
   }

@@ -16,9 +16,9 @@ import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.RunningClock;
 import dev.convoy.protocol.controller.state.Transaction;
 import dev.convoy.protocol.snapshot.Repositories;
+import dev.convoy.protocol.snapshot.RepositoryRules;
 import dev.convoy.protocol.snapshot.Schedule;
 import dev.convoy.protocol.snapshot.SnapshotNames;
-import dev.convoy.protocol.store.ObjectKey;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -71,6 +71,9 @@ public final class RepositoryOperations {
             .getOperationBuilder()
             .setId(request.getId())
             .setFirstNumber(firstNumber)
+            .addAllFormerDirectories(
+                RepositoryRules.listFormerDirectories(transaction.getCluster(), repository))
+            .setAdoptsSnapshots(RepositoryRules.mayAdoptSnapshots(transaction.getCluster()))
             .setStartMillis(transaction.getNowMillis())
             .setStartRunningMillis(transaction.getRunningMillis());
     switch (request.getKindCase()) {
@@ -247,11 +250,12 @@ public final class RepositoryOperations {
       AttemptReport.Failure failure) {
     RepositoryOperation.Builder operation = repository.getOperationBuilder();
     operation.setFailureCount(operation.getFailureCount() + 1).setFailure(failure.getReason());
-    ObjectKey catalogKey = ObjectKey.tryParse(failure.getCatalogKey());
-    if (catalogKey != null) {
-      repository.setCatalogKey(failure.getCatalogKey());
+    if (!failure.getCatalogKey().isEmpty()) {
+      repository
+          .setCatalogKey(failure.getCatalogKey())
+          .setSnapshotCount(Math.max(repository.getSnapshotCount(), failure.getSnapshotCount()));
       if (operation.hasRemoval()
-          && catalogKey.generation() == operation.getNumber()
+          && RepositoryRules.getAttemptNumber(failure.getCatalogKey()) == operation.getNumber()
           && Capability.REPLACEABLE_REMOVALS.isActive(transaction.getCluster())) {
         operation.setHasStoredCatalog(true);
       }

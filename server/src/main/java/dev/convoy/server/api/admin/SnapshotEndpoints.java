@@ -230,28 +230,17 @@ final class SnapshotEndpoints {
             _ ->
                 requests.readRepository(
                     repository,
-                    reader -> selectEntries(request, listWithRunning(repository, reader))))
+                    reader -> {
+                      List<SnapshotEntry> entries =
+                          selectEntries(request, listWithRunning(repository, reader));
+                      reader.checkRemovable(metadata.getState().cluster(), repository, entries);
+                      return entries;
+                    }))
         .thenCompose(
             entries -> {
               Repositories.checkNotRestoring(metadata.getState(), repository, entries);
               SnapshotRemoval.Builder removal = SnapshotRemoval.newBuilder();
-              for (SnapshotEntry entry : entries) {
-                if (!entry.getRootKey().isEmpty()
-                    && !entry
-                        .getRootKey()
-                        .startsWith(RepositoryRules.formatWriterDirectory(state.cluster()))) {
-                  throw ConvoyException.illegalArgument(
-                      "only the cluster that took snapshot [%s] can delete it. If that cluster [%s] is gone, delete all its objects under [%s]"
-                          .formatted(
-                              entry.getName(),
-                              entry.getClusterName(),
-                              RepositoryRules.formatPrefix(repository.getLocation())
-                                  + entry
-                                      .getRootKey()
-                                      .substring(0, entry.getRootKey().indexOf('/') + 1)));
-                }
-                removal.addSnapshotIds(entry.getId());
-              }
+              entries.forEach(entry -> removal.addSnapshotIds(entry.getId()));
               return requests.runRemoval(request, repository, removal);
             });
   }

@@ -1,0 +1,128 @@
+package dev.convoy.server.snapshot;
+
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.model.proto.RepositoryCatalog;
+import dev.convoy.model.proto.SnapshotEntry;
+import dev.convoy.protocol.snapshot.RepositoryRules;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * What a cluster has written into a repository under earlier UUIDs. Its own catalog adopts those
+ * snapshots, and their objects stay where they are until it removes them. A directory that gets
+ * another catalog afterwards has a running writer, and is left alone from then on.
+ */
+final class FormerCatalogs {
+  private final RepositoryCatalog own;
+  private final SortedSet<String> directories = new TreeSet<>();
+
+  /** The adoptions of the cluster's own catalog and of the former ones. */
+  private final Map<String, String> adoptedKeys;
+
+  /** The directories of {@link #adoptedKeys} that have changed since. */
+  private final Set<String> voidDirectories = new HashSet<>();
+
+  /** The readable catalogs that await their adoption, by directory. */
+  private final SortedMap<String, RepositoryReader.Catalog> pendingCatalogs = new TreeMap<>();
+
+  /** Blocks. An adopted directory costs one listing. */
+  FormerCatalogs(
+      RepositoryReader reader,
+      String writerDirectory,
+      RepositoryCatalog own,
+      Collection<String> knownDirectories)
+      throws IOException {
+    this.own = own;
+    adoptedKeys = new HashMap<>(own.getAdoptedCatalogsMap());
+    Queue<String> remaining = new ArrayDeque<>(knownDirectories);
+    remaining.addAll(own.getFormerDirectoriesList());
+    for (String directory = remaining.poll(); directory != null; directory = remaining.poll()) {
+      if (directory.equals(writerDirectory)
+          || !directories.add(directory)
+          || adoptedKeys.containsKey(directory)) {
+        continue;
+      }
+      try {
+        RepositoryReader.Catalog catalog = reader.readLatestCatalog(directory);
+        pendingCatalogs.put(directory, catalog);
+        adoptedKeys.putAll(catalog.content().getAdoptedCatalogsMap());
+        remaining.addAll(catalog.content().getFormerDirectoriesList());
+      } catch (CorruptDataException | UnsupportedFormatException _) {
+        // A listing reports it, and a later operation tries again.
+      }
+    }
+    pendingCatalogs.keySet().removeAll(adoptedKeys.keySet());
+    for (Map.Entry<String, String> adopted : adoptedKeys.entrySet()) {
+      if (!Objects.toString(reader.findLatestCatalogKey(adopted.getKey()), "")
+          .equals(adopted.getValue())) {
+        voidDirectories.add(adopted.getKey());
+      }
+    }
+  }
+
+  /** Returns whether {@code directory} is the cluster's, if it may adopt snapshots. */
+  boolean containsDirectory(String directory) {
+    return directories.contains(directory) && !voidDirectories.contains(directory);
+  }
+
+  /**
+   * Returns the number of snapshots that {@code extended} lacks. An unreadable catalog counts as
+   * one.
+   */
+  int countUnadoptedSnapshots(RepositoryCatalog extended) {
+    return directories.stream()
+        .filter(
+            directory ->
+                !adoptedKeys.containsKey(directory) && !extended.containsAdoptedCatalogs(directory))
+        .map(pendingCatalogs::get)
+        .mapToInt(catalog -> catalog == null ? 1 : catalog.content().getSnapshotsCount())
+        .sum();
+  }
+
+  /** Returns the former directories in which the writer of {@code extended} may delete. */
+  List<String> listAdoptedDirectories(RepositoryCatalog extended) {
+    return directories.stream()
+        .filter(extended::containsAdoptedCatalogs)
+        .filter(this::containsDirectory)
+        .toList();
+  }
+
+  /**
+   * Returns the own catalog with the former directories, and with their snapshots if {@code
+   * adopts}.
+   */
+  RepositoryCatalog extendCatalog(boolean adopts) {
+    RepositoryCatalog.Builder extended =
+        own.toBuilder().clearFormerDirectories().addAllFormerDirectories(directories);
+    List<SnapshotEntry> snapshots = new ArrayList<>();
+    if (adopts) {
+      extended.putAllAdoptedCatalogs(adoptedKeys);
+      pendingCatalogs.forEach(
+          (directory, catalog) -> {
+            extended.putAdoptedCatalogs(directory, Objects.toString(catalog.key(), ""));
+            snapshots.addAll(catalog.content().getSnapshotsList());
+          });
+      snapshots.sort(Comparator.comparingLong(SnapshotEntry::getStartMillis));
+    }
+    snapshots.addAll(own.getSnapshotsList());
+    snapshots.removeIf(
+        snapshot ->
+            voidDirectories.contains(RepositoryRules.getWriterDirectory(snapshot.getRootKey())));
+    return extended.clearSnapshots().addAllSnapshots(snapshots).build();
+  }
+}
