@@ -51,3 +51,22 @@ If a merge makes an alias collide with a stream or an index, the alias keeps the
 Where a name still lacks documents that were written to it, its reads are [incomplete](bugs/known-20-complete-read-lacks-recovered-index.md).
 
 Ids and versions stay per member, as after any swap. A delete through the alias therefore misses a document of the recovered member. Only a join by id would end that, and it needs equal routing.
+
+## Simulation
+
+`bin/simulate --names` runs three catalogs without a group. Users swap, remove and replace three names, and bulks reach them through the real `TargetResolution`, `BulkWrite` and `ForwardedWrite`, between any two
+steps of a merge. The checker knows only the users' requests. The rules had passed their unit tests and scripts, and its first runs still showed these errors in them:
+
+| Error | Correction |
+|---|---|
+| A follower reports a local stream without its generations, which failed the merge of an alias of that name | Such a stream does not count |
+| Writes went on to the leader's own index under a pending alias | They wait too |
+| The later choice lost if the merged members equalled one side's | Two choices are always compared |
+| A recovered member's new origin outranked a user's choice that arrived later | It gets the least origin |
+| A name counted as whole if its index was created after the other's rename, which a leader that lacks the rename can do | Only a deletion ends a split |
+| A pending alias that the tail had removed kept its name from the tail's index | The changes are applied before the adoption too |
+
+30,000 seeds then had one failure, an error of the checker. `NameMutationTest` reverts twelve rules, and each fails within the first 311 seeds. Two of those mutants survived 5,000 seeds until the workload also removed whole aliases and chose existing members more often.
+
+It has no group, keys, lagging nodes or lost clusters. The privileges, the barriers, the majority of a creation and `SkippedChanges` therefore have unit tests and scripts, but no mutant.
+The checker of the full simulation now exempts [known-22](bugs/known-22-skipped-index-loses-its-changes.md) only below feature level 5.

@@ -13,4 +13,4 @@ After it is resolved, an item is an ordinary write, so retries, rollovers, seale
 
 Forwarding and merges have [further rules](names-in-writes-and-merges.md).
 
-`WriteAliasTest` covers a follower, a stream, and swaps on both sides of a partition. The simulator changes aliases but does not set the flag or write through them.
+`WriteAliasTest` covers a follower, a stream, and swaps on both sides of a partition.

@@ -44,6 +44,11 @@ final class NameChecker {
   /** The names that a user has deleted, or that a follower has had for a local index. */
   private final Set<String> ambiguousNames = new HashSet<>();
 
+  /**
+   * The aliases that a user has removed. Another leader's members without the writes may remain.
+   */
+  private final Set<String> removedAliases = new HashSet<>();
+
   /** How many streams and indices were created under each name. */
   private final Map<String, Integer> creationCounts = new HashMap<>();
 
@@ -70,6 +75,9 @@ final class NameChecker {
     CatalogChanges.listAliasTargets(before, name).stream()
         .filter(member -> !members.contains(member))
         .forEach(member -> removedMembers.add(Names.getOriginalName(member)));
+    if (members.isEmpty() && command.hasUpdateAliases()) {
+      removedAliases.add(name);
+    }
     if (Names.isUsed(before, name)) {
       ambiguousNames.add(name);
     }
@@ -85,9 +93,16 @@ final class NameChecker {
               .getUpdateAliases()
               .getChanges(0)
               .getTarget();
-      choices.add(new Choice(name, member, after.cluster().getEpoch(), choices.size()));
+      choices.add(
+          new Choice(
+              name, Names.getOriginalName(member), after.cluster().getEpoch(), choices.size()));
       getChoices(mergedChoices, after.cluster().getName()).add(choices.getLast());
     }
+  }
+
+  /** Each request unsets the flag of the write index that it replaces. */
+  void checkRefusedCommand(ConvoyException refusal) {
+    check(!refusal.getReason().contains("more than one write index"), refusal.getReason());
   }
 
   void recordPromotion(ClusterState state) {
@@ -146,13 +161,14 @@ final class NameChecker {
     check(findStandingChoice(state, name) == null, "a write created the alias " + name);
   }
 
-  /** Every request leaves an alias writable, so only an unmet requirement explains a 400 or 404. */
+  /** Only an unmet requirement or the removal of the alias explains a 400 or 404. */
   void checkRefusals(ClusterState state, String name, boolean requiresAlias, List<BulkItem> items) {
     for (BulkItem item : items) {
       if (item.getResult() instanceof WriteResult.Failure(ConvoyException error)
           && (error.getStatus() == 400 || error.getStatus() == 404)) {
         check(
-            error.isIndexNotFound() && requiresAlias && findStandingChoice(state, name) == null,
+            (error.isIndexNotFound() ? requiresAlias : removedAliases.contains(name))
+                && findStandingChoice(state, name) == null,
             "a write to %s got: %s".formatted(name, error.getReason()));
       }
     }

@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Samples a user's changes of one name. Each leaves an alias with exactly one write index. */
+/**
+ * Samples a user's changes of one name. Each leaves an alias with exactly one write index, or
+ * removes it.
+ */
 final class NameCommands {
   static final String MEMBER_PREFIX = "member-";
 
@@ -35,9 +38,12 @@ final class NameCommands {
 
   /** Returns null if the sampled change does not apply to {@code state}. */
   static @Nullable Command sampleCommand(SplittableRandom random, ClusterState state, String name) {
-    String member = MEMBER_PREFIX + name + "-" + random.nextInt(MEMBER_COUNT);
     String writeTarget = Aliases.findWriteTarget(state, name);
     List<String> members = CatalogChanges.listAliasTargets(state, name);
+    String member =
+        members.size() > 1 && random.nextBoolean()
+            ? members.get(random.nextInt(members.size()))
+            : MEMBER_PREFIX + name + "-" + random.nextInt(MEMBER_COUNT);
     IndexInfo holder = Names.findNewestIndex(state, name);
     CommandBatch.Builder batch = CommandBatch.newBuilder();
     if (holder != null) {
@@ -50,16 +56,16 @@ final class NameCommands {
       Command.Builder command = Command.newBuilder();
       command.getCreateIndexBuilder().setName(name).putSettings(IndexSettings.SHARD_COUNT, "2");
       return command.build();
-    } else if (member.equals(writeTarget)) {
-      return null;
+    } else if (member.equals(writeTarget) || !member.startsWith(MEMBER_PREFIX)) {
+      return random.nextInt(4) == 0 ? createRemoval(name, members) : null;
     } else if (members.contains(member) && random.nextBoolean()) {
-      return createRemoval(random, state, name, member, writeTarget);
+      return sampleRemoval(random, state, name, member, writeTarget);
     }
     if (!Names.isUsed(state, member)) {
       batch.addCommandsBuilder().getCreateIndexBuilder().setName(member);
     }
     UpdateAliases.Builder update = batch.addCommandsBuilder().getUpdateAliasesBuilder();
-    boolean movesFlag = members.size() > 1 || random.nextInt(3) == 0;
+    boolean movesFlag = members.size() > (writeTarget == null ? 0 : 1) || random.nextInt(3) == 0;
     UpdateAliases.Change.Builder addition =
         update.addChangesBuilder().setAlias(name).setTarget(member);
     if (movesFlag) {
@@ -78,7 +84,7 @@ final class NameCommands {
   }
 
   /** Removes or deletes {@code member}, which takes no writes. */
-  private static @Nullable Command createRemoval(
+  private static @Nullable Command sampleRemoval(
       SplittableRandom random,
       ClusterState state,
       String name,
@@ -88,16 +94,21 @@ final class NameCommands {
     if (index == null || writeTarget == null) {
       return null;
     }
+    return random.nextBoolean()
+        ? Command.newBuilder().setDeleteIndex(index.getUuid()).setPurge(true).build()
+        : createRemoval(name, List.of(member));
+  }
+
+  private static Command createRemoval(String name, List<String> members) {
     Command.Builder command = Command.newBuilder();
-    if (random.nextBoolean()) {
-      return command.setDeleteIndex(index.getUuid()).setPurge(true).build();
+    for (String member : members) {
+      command
+          .getUpdateAliasesBuilder()
+          .addChangesBuilder()
+          .setAlias(name)
+          .setTarget(member)
+          .setRemove(true);
     }
-    command
-        .getUpdateAliasesBuilder()
-        .addChangesBuilder()
-        .setAlias(name)
-        .setTarget(member)
-        .setRemove(true);
     return command.build();
   }
 }

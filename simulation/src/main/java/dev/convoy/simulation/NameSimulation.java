@@ -92,6 +92,7 @@ public final class NameSimulation {
     try {
       cluster.execute(command, NOW_MILLIS);
     } catch (ConvoyException refusal) {
+      checker.checkRefusedCommand(refusal);
       return;
     }
     checker.recordCommand(name, command, before, cluster.getState());

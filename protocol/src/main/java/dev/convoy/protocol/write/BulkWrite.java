@@ -7,9 +7,11 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +86,13 @@ public final class BulkWrite {
   }
 
   public void start() {
-    new TargetResolution(host.getState(), request.access).resolveItems(request.items);
+    ClusterState state = host.getState();
+    var resolution = new TargetResolution(state, request.access);
+    if (Leadership.isLeader(state.cluster()) && host.isWriteLeaseLost()) {
+      // A successor may have given the names another meaning, so no refusal may rest on them.
+      resolution.failPermittedItems(request.items, WriteErrors.createLeaseError(state.cluster()));
+    }
+    resolution.resolveItems(request.items);
     new ItemOrder(host.getState()).propagateFailures(request.items);
     resetDeadline();
     startStep();

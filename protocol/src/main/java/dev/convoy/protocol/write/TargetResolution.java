@@ -94,6 +94,13 @@ public final class TargetResolution {
     resolveItems(items);
   }
 
+  /** An item without the privilege on the name that the client sent keeps its later 403. */
+  void failPermittedItems(List<BulkItem> items, ConvoyException error) {
+    items.stream()
+        .filter(item -> item.getResult() == null && getTarget(item).isPermitted(item.getWrite()))
+        .forEach(item -> item.fail(error));
+  }
+
   private Preparation selectPreparation(BulkItem item) {
     if (!getTarget(item).shouldBeCreated(item)) {
       return Preparation.CONFIRM_CATALOG;

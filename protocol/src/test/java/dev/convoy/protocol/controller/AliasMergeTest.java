@@ -269,6 +269,20 @@ class AliasMergeTest extends TwoClusterTestCase {
   }
 
   @Test
+  void indexKeepsTheNameOfAPendingAliasThatItsLeaderRemoved() {
+    updateAliases(home, add("first"));
+    east.follow(home, "*");
+    home.create("new");
+    updateAliases(home, remove("first"), add("new"));
+    updateAliases(home, remove("new"));
+    home.create(ALIAS);
+
+    promoteEastAndMerge();
+
+    assertThat(east.getIndex(ALIAS).getUuid()).isEqualTo(home.getIndex(ALIAS).getUuid());
+  }
+
+  @Test
   void laterLeaderThatMissedTheRenameRepeatsIt() {
     ControllerFixture west = new ControllerFixture("west", 3, "home", "east");
     east.putSetting("cluster.remote.west.seeds", "west:9300");

@@ -52,6 +52,7 @@ class BulkWriteTest implements WriteHost {
   private List<ShardWrite> lastRequest = List.of();
   private BulkWrite bulk;
   private long nowNanos;
+  private boolean isLeaseLost;
 
   private record SentWrite(ShardWrite write, Consumer<List<ShardWriteResponse>> callback) {}
 
@@ -111,6 +112,21 @@ class BulkWriteTest implements WriteHost {
 
     assertThat(listSentIds()).containsExactly("a", "b");
     assertThat(later.hasFailedWith(ErrorCode.OVERLOADED)).isTrue();
+  }
+
+  @Test
+  void leaderWithoutItsLeaseRefusesNothingForGood() {
+    isLeaseLost = true;
+    BulkItem putToStream = createItem(INDEX, "events", "a");
+    BulkItem toReplacedIndex = new BulkItem("orders", 7, putToStream.getWrite());
+
+    startBulk(putToStream, toReplacedIndex);
+
+    assertThat(List.of(putToStream, toReplacedIndex))
+        .allMatch(
+            item ->
+                item.getResult() instanceof WriteResult.Failure(ConvoyException error)
+                    && error.getStatus() == 503);
   }
 
   @Test
@@ -386,7 +402,7 @@ class BulkWriteTest implements WriteHost {
 
   @Override
   public boolean isWriteLeaseLost() {
-    return false;
+    return isLeaseLost;
   }
 
   @Override

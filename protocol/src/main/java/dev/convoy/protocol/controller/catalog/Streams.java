@@ -44,6 +44,7 @@ public final class Streams {
       return;
     }
     Following.checkNameIsLocal(state, name);
+    Leadership.checkCatalogWritable(transaction);
     if (hasTemplate(state, name)) {
       create(transaction, name);
     } else if (!ClusterSettings.isAutoCreateEnabled(state.cluster())) {

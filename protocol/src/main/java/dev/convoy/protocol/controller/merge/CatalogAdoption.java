@@ -112,10 +112,14 @@ public final class CatalogAdoption {
     ClusterState withRetained = transaction.getState();
     // A revived index counts as adopted.
     ClusterState before = withRetained.omitDeletedIndices();
+    if (PendingAliases.hasAliases(transaction.getCluster(), source.cluster().getName())) {
+      // The removal of such an alias may free the name of an index.
+      mergeAllChanges(transaction, source);
+    }
     transaction.runMerge(adoption::adoptIndices);
     mergeRevivedEntries(transaction, withRetained);
     // The settings and aliases of the adopted indices were skipped the first time.
-    transaction.runMerge(() -> new ChangeMerger(transaction, source).mergeChanges(true));
+    mergeAllChanges(transaction, source);
     transaction.runMerge(() -> SkippedChanges.mergeChanges(transaction, source));
     MergedWriteTargets.mergeChoices(transaction, initial, source);
     transaction.runMerge(() -> AliasCollisions.resolveCollisions(transaction, before, source));
@@ -184,8 +188,15 @@ public final class CatalogAdoption {
     // This cluster's next change must order after every change that it merges.
     Incarnations.observeIncarnation(transaction, source.cluster().getIncarnation());
     ClusterState before = transaction.getState();
-    transaction.runMerge(() -> new ChangeMerger(transaction, source).mergeChanges(false));
+    transaction.runMerge(
+        () -> new ChangeMerger(transaction, source).mergeChanges(/* isAdopting= */ false));
     MergedWriteTargets.mergeChoices(transaction, before, source);
+  }
+
+  /** Only for the transaction that adopts the indices of {@code source}. */
+  private static void mergeAllChanges(Transaction transaction, ClusterState source) {
+    transaction.runMerge(
+        () -> new ChangeMerger(transaction, source).mergeChanges(/* isAdopting= */ true));
   }
 
   private static void mergeMarks(Transaction transaction, ClusterInfo source) {

@@ -42,12 +42,12 @@ final class ChangeMerger {
   /**
    * Skips the changes of streams and indices that the leader has yet to adopt. Idempotent.
    *
-   * @param isAdopted whether the source's indices are adopted. Until then, an alias that has such a
-   *     change gets none, and is one of the {@link PendingAliases}.
+   * @param isAdopting whether this transaction adopts the source's indices. Until then, an alias
+   *     that has such a change gets none, and is one of the {@link PendingAliases}.
    */
-  void mergeChanges(boolean isAdopted) {
+  void mergeChanges(boolean isAdopting) {
     ClusterState before = transaction.getState();
-    Set<String> pendingAliases = isAdopted ? Set.of() : listPendingAliases();
+    Set<String> pendingAliases = isAdopting ? Set.of() : listPendingAliases();
     PendingAliases.setAliases(transaction, source.cluster().getName(), pendingAliases);
     // Keys are sorted, so the policies are merged before the settings that name them.
     for (CatalogChange original : source.changes().values()) {

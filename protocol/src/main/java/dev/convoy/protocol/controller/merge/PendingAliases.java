@@ -57,10 +57,13 @@ public final class PendingAliases {
     return aliases;
   }
 
+  static boolean hasAliases(ClusterInfo cluster, String member) {
+    return Members.getMember(cluster, member).getPendingAliasesCount() > 0;
+  }
+
   /** Replaces the aliases that await the catalog of {@code member}. */
   static void setAliases(Transaction transaction, String member, Collection<String> aliases) {
-    if (!aliases.isEmpty()
-        || Members.getMember(transaction.getCluster(), member).getPendingAliasesCount() > 0) {
+    if (!aliases.isEmpty() || hasAliases(transaction.getCluster(), member)) {
       Members.updateMember(
           transaction,
           member,
