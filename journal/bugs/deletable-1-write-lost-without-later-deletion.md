@@ -1,9 +1,9 @@
 # deletable-1: an acknowledged write is missing, and no later deletion explains it
 
-Status: suspected
+Status: dismissed
 
-- **Found by** `bin/simulate --seed 167008756` on 765efbba. Kind: a lost write, if the checker is right. It fails `ACKNOWLEDGED_WRITES_SURVIVE` for `deletable-5` at 20.9 s, before any promotion.
-- **Not traced.** The write, at 11.9 s, belongs to a plain index that the simulation deletes and creates again. Another seed had the same message, and was an error of the checker.
-- **Other seeds.** 5,000 further seeds passed on that commit. The batch of this one, 10,000 seeds, and one of 8,000 with `--local` were stopped before their end, without another failure.
-  On 10fdf433, 35,000 default seeds had two failures, both errors of a checker, and 12,000 with `--local` had none.
-- **Test.** None.
+- **Found by** `bin/simulate --seed 167008756`, which failed `ACKNOWLEDGED_WRITES_SURVIVE` on 765efbba and 9377aa91. A model tester traced it, and a model developer confirmed the trace. It is an error of the workload.
+- **Trace.** Home's controller is paused at 7.82 s and replaced. Its successor deletes `deletable` at 10.94 s, keeps the copies, and creates the name again. At 11.92 s the deposed controller resumes,
+  and its queued workload task writes to the deleted index. The workload appended to that copy's writer directly.
+- **Why no client can do that.** `WriteAdmission` refuses a write to an index that the node knows to be deleted. On real processes, 120 of 120 writes that were acknowledged through a suspended Raft leader were in the new index.
+- **Correction.** `CatalogWorkload` and `LocalDataWorkload` apply that test too. No checker changed. With only that, the seed passes on 9377aa91.

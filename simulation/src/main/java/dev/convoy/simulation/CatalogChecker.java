@@ -22,6 +22,9 @@ final class CatalogChecker {
   /** The indices that a region created before it joined. They are local until it offers them. */
   final Set<Long> indicesOfJoiners = new HashSet<>();
 
+  /** By the UUID of an index that a member has offered, the epoch that first adopted it. */
+  final Map<Long, Long> adoptionEpochsByUuid = new HashMap<>();
+
   /** The indices that a follower has created or unfollowed. */
   final Set<Long> localIndices = new HashSet<>();
 
@@ -81,6 +84,9 @@ final class CatalogChecker {
         sharedUuidsByEpoch
             .computeIfAbsent(cluster.getEpoch(), _ -> new HashSet<>())
             .add(index.getUuid());
+      }
+      if (Leadership.isLeader(cluster) && index.getFromJoiner() && !index.hasFollow()) {
+        adoptionEpochsByUuid.putIfAbsent(index.getUuid(), cluster.getEpoch());
       }
       if (index.getMergedInto() != 0) {
         mergeTargetsByUuid

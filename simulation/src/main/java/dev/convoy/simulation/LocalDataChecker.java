@@ -501,7 +501,7 @@ final class LocalDataChecker {
 
   /** The model of a leader's deletion in journal/catalog-merge.md. */
   private boolean mayDelete(Deletion deletion, Write write) {
-    long entryEpoch = getEntryEpoch(write);
+    long entryEpoch = Math.min(getEntryEpoch(write), getAdoptionEpoch(write));
     if (!Leadership.isLeader(deletion.cluster) || deletion.cluster.getEpoch() < entryEpoch) {
       return false;
     }
@@ -539,6 +539,13 @@ final class LocalDataChecker {
    */
   private long getEntryEpoch(Write write) {
     return world.catalogs.findLedEpoch(write.cluster.getName(), write.cluster.getEpoch());
+  }
+
+  /** Returns the epoch whose leader has stored {@code write} as a joiner's, or the maximum. */
+  private long getAdoptionEpoch(Write write) {
+    return Leadership.isLeader(write.cluster) || write.index.getFromJoiner()
+        ? Long.MAX_VALUE
+        : world.catalogs.adoptionEpochsByUuid.getOrDefault(write.index.getUuid(), Long.MAX_VALUE);
   }
 
   private boolean isCommitted(Write write) {

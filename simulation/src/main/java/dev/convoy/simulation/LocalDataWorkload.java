@@ -135,8 +135,12 @@ final class LocalDataWorkload {
 
   private void writeDocument(NodeProcess node, ShardId shardId, String name) {
     SimulatedCopy copy = node.copies.get(shardId);
-    SimulatedWriter writer =
-        copy == null || copy.getIndex().hasPendingDeletion() ? null : copy.getWriter();
+    // A deposed controller can select an index that this node knows to be deleted.
+    boolean isAdmitted =
+        copy != null
+            && !copy.getIndex().hasPendingDeletion()
+            && node.getState().findIndex(shardId.indexUuid()) != null;
+    SimulatedWriter writer = copy != null && isAdmitted ? copy.getWriter() : null;
     SimulatedRecord plan = writer == null ? null : writer.startRecord();
     if (copy == null || writer == null || plan == null) {
       return;
