@@ -8,7 +8,7 @@ Status: fixed
 - **Cause.** The refused subscription renews the lease during the primary's own download. It was closed when the replacement was installed,
   and the replacement subscribes only once a majority has caught up.
 - **Fix.** `CopyIntake` passes that subscription to the replacement, which closes it when it becomes active or loses its role.
-- **Same mistake.** If the session or either primary changes during a rebuild, nothing renews the lease until the rebuild ends. Each such
-  fault can cost one more rebuild.
+- **Same mistake.** If the session or either primary changed during a rebuild, nothing renewed the lease until the rebuild ended;
+  see [freeze-3](freeze-3-rebuild-outlasts-short-lease.md).
 - **Cost.** The leader keeps the history, and delays its erasure, for as long as that primary waits for its backups.
 - **Test.** `system-tests/cases/replication/journal_24_lease_expires_while_backups_download.py`

@@ -178,7 +178,7 @@ final class CopyIntake {
       }
       closeSubscription();
     }
-    if (subscription == null && target != null && rebuild == null) {
+    if (subscription == null && target != null && (rebuild == null || rebuild.needsLease())) {
       subscription = new Subscription(node, copy, target);
     }
   }
@@ -189,6 +189,16 @@ final class CopyIntake {
     if (subscription != null) {
       subscription.close();
       subscription = null;
+    }
+  }
+
+  /** Ends the renewal that {@code renewal} has attempted, since a repetition would fail too. */
+  void stopRenewingLease(Subscription renewal) {
+    if (renewal.equals(subscription) && rebuild != null) {
+      rebuild.stopRenewingLease();
+      closeSubscription();
+    } else {
+      renewal.releaseLease();
     }
   }
 

@@ -39,6 +39,7 @@ final class Rebuild {
   private final long leaderIncarnation;
 
   private Phase phase = Phase.DELAYED;
+  private boolean renewsLease = true;
 
   private enum Phase {
     /** Backs off after a failed rebuild. */
@@ -92,6 +93,19 @@ final class Rebuild {
     return remoteCluster != null
         && !(remoteCluster.equals(copy.getIndex().getFollow().getRemoteCluster())
             && leaderIncarnation == getLeaderIncarnation());
+  }
+
+  /** Returns whether a follower's download depends on the history after its upstream's commit. */
+  boolean needsLease() {
+    return renewsLease
+        && !isInstalling()
+        && request != null
+        && request.remoteCluster() != null
+        && !request.diverged();
+  }
+
+  void stopRenewingLease() {
+    renewsLease = false;
   }
 
   boolean isInstalling() {

@@ -18,6 +18,10 @@ final class Subscription {
   private final SourceTarget target;
   private final ReceiverSession session;
   private final long handle;
+
+  /** It was opened during a rebuild, and takes no records. Its answer can follow the rebuild. */
+  private final boolean isForLeaseOnly;
+
   private boolean started;
   private boolean vouched;
   private long sourceCommittedEnd;
@@ -27,6 +31,7 @@ final class Subscription {
     this.node = node;
     this.copy = copy;
     this.target = target;
+    this.isForLeaseOnly = copy.intake.isRebuilding();
     this.reportedEnd = copy.log.getCommittedEnd();
     this.session =
         node.receiverSessions.computeIfAbsent(
@@ -102,6 +107,10 @@ final class Subscription {
   }
 
   void onStart(FeedStart start) {
+    if (isForLeaseOnly) {
+      copy.intake.stopRenewingLease(this);
+      return;
+    }
     Long digest = copy.log.getWindow().findDigest(start.fromSeqNo());
     if (digest == null || digest != start.digest()) {
       onRefusal(Wire.Refusal.DIVERGED, start.commit());
@@ -149,6 +158,12 @@ final class Subscription {
   }
 
   void onRefusal(Wire.Refusal refusal, StoredCommit commit) {
+    if (isForLeaseOnly && refusal != Wire.Refusal.RESUBSCRIBE) {
+      if (refusal != Wire.Refusal.HISTORY_GONE) {
+        copy.intake.stopRenewingLease(this);
+      }
+      return;
+    }
     String remoteCluster = isFollower() ? copy.getPlacement().getUpstream().getCluster() : null;
     switch (refusal) {
       case RESUBSCRIBE -> restart();
