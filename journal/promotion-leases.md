@@ -24,11 +24,21 @@ These were compared by reading the code; only the last was built.
   For a connected member the generation expires, and its copies stay until that member has mirrored the deletion.
 - **The predecessor** holds a shard without a record of the new epoch, if its reads were complete when it was last mirrored. Without this exception, each failover would stop all retention for 12 hours.
 - **Compaction** waits for an absent member, unless that is a former leader with an outstanding report. Such a leader never fetched, and copies what was compacted from the store.
-- **The first report** stores idle leases from position 0, on the unfrozen indices that the member has and on the later generations of its streams. A primary's report no longer drops a lease that it has not seen.
+- **The first report** stores idle leases from position 0, on the unfrozen indices that the member has and on the later generations of its streams. Such a former leader gets only the latter. A primary's report no longer drops a lease that it has not seen.
   The freezer waits 5 s for such a lease to be used, because a follower that receives a final record does not subscribe, and the lease would stay at 0.
 - A promotion drops the leases that the cluster had from an earlier period as the leader.
 
 No capability is needed. A controller of 0.4.0 ignores the record, and a later one stores it for a promotion that has none, as of that moment.
+
+## What the simulator shows
+
+Random seeds cannot judge these rules: their lease periods are seconds, and their expiring stream takes no writes. `RetentionScripts` has six fault sequences with long periods and the invariant `KEPT_FOR_SUCCESSORS`.
+`SuccessorMutationTest` reverts one rule for each, and every mutant is detected: the missing lease, the wait of a compaction, the leases of the first report, the pause of a built-in policy,
+the release by a majority, and the release at the shard limit. The predecessor's exception, `is_automatic` and the catalog's budget have only unit tests.
+
+One sequence failed `NO_SILENT_GAP` without a mutation. A former leader outside a group gave its new copy of the successor's generation the freshness that it had had as the leader,
+and kept that while it replayed the history. Such a read is `incomplete`, but its staleness was too low. A download from the store had hidden this, unless nothing was uploaded yet.
+A copy of an index whose leader's catalog the node has not applied before now starts without freshness.
 
 ## Cost
 

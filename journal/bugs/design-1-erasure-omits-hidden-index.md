@@ -10,6 +10,7 @@ Status: fixed
 - **Fix.** A report starts a sweep on the leader's primaries of hidden and conflict shards, and awaits it. A shard whose sweep fails or takes over 4 s is pending.
   A hidden shard is also pending until a scan has covered its target's last garbage.
 - **Rejected.** A scan after every delete: it reads the whole hidden shard.
-- **Cost.** A report takes as long as a sweep. A follower cannot know whether its leader has swept, so the manual says to ask the leader first.
+- **Cost.** A report takes as long as a sweep. A hidden shard that is compacted after its target waits for the node's next erasure of the write-ahead log, up to a minute; the script allows for that.
+  A follower cannot know whether its leader has swept, so the manual says to ask the leader first.
 - **Test.** `ErasureReportTest`.
 - **Script.** `system-tests/cases/objects/design_1_erasure_omits_hidden_index.py`

@@ -19,7 +19,7 @@ def check_hidden_erasure(cluster: Cluster, home: int, east: int) -> tuple[bool, 
         return call_api(east, "GET", "/orders/_erasure")
 
     def compact_until_erased() -> None:
-        wait_until(lambda: call_api(east, "POST", "/orders/_forcemerge") and call_api(east, "POST", "/_flush") and not get_report()["pending"], 90, "_erasure is not pending")
+        wait_until(lambda: call_api(east, "POST", "/orders/_forcemerge") and call_api(east, "POST", "/_flush") and not get_report()["pending"], 150, "_erasure is not pending")
 
     call_api(home, "PUT", "/orders/_doc/shared" if IS_CONTROL else "/other/_doc/shared", {"n": 0})
     wait_until(lambda: read_sources(east, "orders,other"), 30, "east follows")

@@ -5,7 +5,6 @@ Promise: a held index does not expire until an operator checks its policy and pu
 Steps: home extends a policy to 30 days while it is cut off. East is promoted and shortens it to 30 s. The merge holds the index `orders`.
 Take a snapshot of another index, and restore it under a new name with include_global_state once the 30 s have passed.
 Expected: `orders` stays held.
-Actual: it is deleted, and the restore's response does not mention it.
 --control restores without the global state.
 """
 import time

@@ -9,7 +9,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
-import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
+import dev.convoy.protocol.controller.leadership.PromotionLeases;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
 import dev.convoy.protocol.failover.LeaderAuthority;

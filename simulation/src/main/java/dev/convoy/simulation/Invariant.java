@@ -58,6 +58,11 @@ enum Invariant {
   /** Retention deletes no index before its age in true time has reached the policy's. */
   NO_EARLY_DELETION,
   /**
+   * Within the lease period, a leader keeps the data and history that an unreachable or paused
+   * member may need or may have extended. Only fault scripts check it.
+   */
+  KEPT_FOR_SUCCESSORS,
+  /**
    * Garbage collection deletes no object of a current or pinned commit, a snapshot or a restore.
    */
   REACHABLE_OBJECTS_STAY,

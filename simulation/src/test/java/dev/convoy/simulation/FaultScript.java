@@ -14,6 +14,12 @@ enum FaultScript {
   PROMOTION_BESIDE_ISOLATED_LEADER(Invariant.NO_SILENT_GAP),
   FORGOTTEN_CATALOG_CHANGE(Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY),
   REUSED_STOP_RECORD(Invariant.COMMITTED_METADATA_SURVIVES),
+  EXPIRY_BESIDE_ABSENT_MEMBER(Invariant.KEPT_FOR_SUCCESSORS),
+  COMPACTION_BESIDE_ABSENT_MEMBER(Invariant.KEPT_FOR_SUCCESSORS),
+  COMPACTION_BESIDE_PAUSED_MEMBER(Invariant.KEPT_FOR_SUCCESSORS),
+  EXPIRY_AFTER_UNSEEN_EXTENSION(Invariant.KEPT_FOR_SUCCESSORS),
+  DELETION_BESIDE_ABSENT_MEMBER(Invariant.KEPT_FOR_SUCCESSORS),
+  CREATION_AT_SHARD_LIMIT(Invariant.KEPT_FOR_SUCCESSORS),
   ALTERNATING_COMMITS(Invariant.REACHABLE_OBJECTS_STAY),
   DELETION_UNKNOWN_TO_SUCCESSOR(Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY);
 
@@ -46,6 +52,12 @@ enum FaultScript {
           new UngroupedScripts(seed)::promoteBesideIsolatedLeader;
       case FORGOTTEN_CATALOG_CHANGE -> new UngroupedScripts(seed)::restoreLeaderAfterCatalogChange;
       case REUSED_STOP_RECORD -> new ControllerScripts(seed)::reuseStopRecord;
+      case EXPIRY_BESIDE_ABSENT_MEMBER -> new RetentionScripts(seed)::expireBesideAbsentMember;
+      case COMPACTION_BESIDE_ABSENT_MEMBER -> new RetentionScripts(seed)::compactBesideAbsentMember;
+      case COMPACTION_BESIDE_PAUSED_MEMBER -> new RetentionScripts(seed)::compactBesidePausedMember;
+      case EXPIRY_AFTER_UNSEEN_EXTENSION -> new RetentionScripts(seed)::expireAfterUnseenExtension;
+      case DELETION_BESIDE_ABSENT_MEMBER -> new RetentionScripts(seed)::deleteBesideAbsentMember;
+      case CREATION_AT_SHARD_LIMIT -> new RetentionScripts(seed)::createIndexAtShardLimit;
       case ALTERNATING_COMMITS -> new StoreScripts(seed)::uploadAlternatingCommits;
       case DELETION_UNKNOWN_TO_SUCCESSOR -> new MergeScripts(seed)::deleteStreamWithoutSuccessor;
     };

@@ -2,7 +2,7 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.RetentionLease;
-import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
+import dev.convoy.protocol.controller.leadership.PromotionLeases;
 import dev.convoy.protocol.replication.message.Wire;
 import java.util.HashMap;
 import java.util.Map;

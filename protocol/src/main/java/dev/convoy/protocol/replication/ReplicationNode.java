@@ -3,6 +3,7 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.Epochs;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.freeze.FrozenLogs;
@@ -423,8 +424,15 @@ public final class ReplicationNode {
     ShardCopy copy =
         restoreCopy(
             new RecoveredCopy(shardId, host.getCopyId(), 0, 0), placement, host, isFoundingVoter);
+    // The freshness of an earlier leader's catalog says nothing about the indices of its
+    // successor, who may have acknowledged writes meanwhile.
+    long originEpoch = index.getOrigin().getEpoch();
+    boolean isOfUnseenLeader =
+        index.hasFollow()
+            && originEpoch
+                > Math.max(Epochs.FIRST, previous.cluster().getCatalog().getAppliedEpoch());
     // Readers see the copy at once, so its first mark precedes the permission to read it.
-    host.getStatus().recordFreshness(freshAtNanos, 0, 0);
+    host.getStatus().recordFreshness(isOfUnseenLeader ? CopyStatus.NEVER : freshAtNanos, 0, 0);
     // A restored shard is not empty. Without an object store, its placement does not show that.
     boolean isRestored = index.getSourceUuid() != 0 && !index.hasFollow();
     if (isFoundingVoter && !isRestored && placement.getCommit().getEnd() == 0) {

@@ -11,6 +11,7 @@ import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.lifecycle.LifecyclePolicies;
 import dev.convoy.protocol.controller.lifecycle.LifecyclePolicy;
 import dev.convoy.protocol.controller.lifecycle.RetentionHolds;
+import dev.convoy.protocol.controller.merge.ChangeKeys;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.Collection;
@@ -56,6 +57,9 @@ public final class Resources {
       return;
     }
     checkLimits(transaction.getState(), resource, replaced);
+    if (isRestored) {
+      transaction.recordAutomaticChange(ChangeKeys.forResource(resource));
+    }
     switch (resource.getKind()) {
       case INDEX_TEMPLATE -> {
         IndexTemplate template = IndexTemplate.parse(resource);
@@ -71,7 +75,11 @@ public final class Resources {
           LifecyclePolicy.validate(resource.getJson());
         }
         ExportedKeys.checkCapability(transaction.getCluster(), resource);
-        RetentionHolds.releaseIndices(transaction, resource.getName());
+        if (isRestored) {
+          RetentionHolds.holdShortenedIndices(transaction, before, resource.getName());
+        } else {
+          RetentionHolds.releaseIndices(transaction, resource.getName());
+        }
         new LifecyclePolicies(transaction.getState()).checkUsers(resource.getName());
       }
       case AUTO_FOLLOW_PATTERN ->

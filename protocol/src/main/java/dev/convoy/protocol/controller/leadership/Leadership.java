@@ -13,7 +13,6 @@ import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.following.AutoFollowPattern;
 import dev.convoy.protocol.controller.following.Following;
-import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
 import dev.convoy.protocol.controller.merge.IndexMerges;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.settings.ClusterSettings;

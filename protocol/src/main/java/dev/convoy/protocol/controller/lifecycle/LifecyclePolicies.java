@@ -48,7 +48,7 @@ public final class LifecyclePolicies {
     String name = getPolicyName(index.getSettingsMap());
     if (RetentionHolds.isHeld(name)) {
       String policyName = RetentionHolds.removeHold(name);
-      return ("index [%s] is held and does not expire, because merged catalogs differ in its"
+      return ("index [%s] is held and does not expire, because a merge or a restore would shorten its"
               + " retention. Check lifecycle policy [%s] and %sset [%s]")
           .formatted(
               index.getName(),

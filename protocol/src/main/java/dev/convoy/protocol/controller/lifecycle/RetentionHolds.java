@@ -42,6 +42,27 @@ public final class RetentionHolds {
     CatalogChanges.recordExtension(transaction, index.getUuid());
   }
 
+  /**
+   * Holds the indices that policy {@code policyName} keeps for less time than it did in {@code
+   * before}. A policy that was missing has promised no retention.
+   */
+  public static void holdShortenedIndices(
+      Transaction transaction, ClusterState before, String policyName) {
+    if (LifecyclePolicies.findPolicyJson(before, policyName) == null) {
+      return;
+    }
+    LifecyclePolicy former = new LifecyclePolicies(before).getPolicy(policyName);
+    var policies = new LifecyclePolicies(transaction.getState());
+    for (IndexInfo index : policies.listIndices(policyName).toList()) {
+      boolean isStream = !index.getStream().isEmpty();
+      if (!Following.isReadOnly(transaction.getCluster(), index)
+          && former.getRetentionMillis(isStream)
+              > policies.getPolicy(index).getRetentionMillis(isStream)) {
+        holdIndex(transaction, index);
+      }
+    }
+  }
+
   /** Names {@code policyName} for its held indices, on behalf of the user who has put it. */
   public static void releaseIndices(Transaction transaction, String policyName) {
     ClusterState state = transaction.getState();

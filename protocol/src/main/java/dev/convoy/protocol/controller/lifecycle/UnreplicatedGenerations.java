@@ -9,8 +9,9 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.leadership.PromotionLeases;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
-import dev.convoy.protocol.controller.placement.ShardExpiry;
+import dev.convoy.protocol.controller.state.ShardLeases;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,7 +42,7 @@ public final class UnreplicatedGenerations {
     ClusterInfo cluster = transaction.getCluster();
     return transaction.getState().streams().containsKey(index.getStream())
         && Leadership.isLeader(cluster)
-        && overdueMillis < ShardExpiry.getLeasePeriodMillis(index)
+        && overdueMillis < ShardLeases.getLeasePeriodMillis(index)
         && RetainedDeletions.listPossibleSuccessors(cluster).stream()
             .anyMatch(member -> mayLackWrites(transaction, member, index))
         // Retention resumes before a disk is full, which would stop writes.

@@ -78,6 +78,7 @@ public final class CatalogChanges {
             transaction,
             createChange(before, transaction.getState(), key, origin).toBuilder()
                 .setMinEpoch(minEpochsByKey.getOrDefault(key, 0L))
+                .setIsAutomatic(transaction.isAutomaticChange(key))
                 .build());
         needsMajority |= !isPartOfCreation(before, transaction.getState(), key);
       }

@@ -16,9 +16,9 @@ import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.lifecycle.UnreplicatedGenerations;
-import dev.convoy.protocol.controller.placement.ShardExpiry;
 import dev.convoy.protocol.controller.restore.DeletedIndices;
 import dev.convoy.protocol.controller.state.RunningClock;
+import dev.convoy.protocol.controller.state.ShardLeases;
 import dev.convoy.protocol.controller.state.Transaction;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import java.util.List;
@@ -384,7 +384,7 @@ public final class RetainedDeletions {
 
   private static boolean hasTimedOut(Transaction transaction, IndexInfo index) {
     return transaction.getRunningMillis() - index.getRetainedDeletion().getRunningMillis()
-        >= ShardExpiry.getLeasePeriodMillis(index);
+        >= ShardLeases.getLeasePeriodMillis(index);
   }
 
   private static boolean hasFullDisk(ClusterState state) {

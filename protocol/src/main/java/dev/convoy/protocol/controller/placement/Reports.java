@@ -11,6 +11,7 @@ import dev.convoy.protocol.controller.merge.JoinRecords;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.merge.TailSources;
 import dev.convoy.protocol.controller.state.Lists;
+import dev.convoy.protocol.controller.state.ShardLeases;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
 
@@ -35,7 +36,7 @@ public final class Reports {
       // A primary ends no lease, and may not have seen one that the controller has just added.
       case LEASES ->
           transaction.putShard(
-              ShardExpiry.mergeLeases(
+              ShardLeases.mergeLeases(
                   shard, report.getLeases().getLeasesList(), current.getLeasesList()));
       case COMMIT -> transaction.putShard(shard.setCommit(report.getCommit()));
       case TAIL_RECOVERY_STARTED ->

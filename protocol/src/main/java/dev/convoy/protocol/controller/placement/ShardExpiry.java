@@ -1,25 +1,20 @@
 package dev.convoy.protocol.controller.placement;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.Quantities;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CommitPin;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.state.DeadlineQueue;
+import dev.convoy.protocol.controller.state.ShardLeases;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Ends idle retention leases and abandoned commit pins, by running time. */
 public final class ShardExpiry {
-  private static final String DEFAULT_LEASE_PERIOD = "12h";
   private static final int MAX_SHARDS_PER_TICK = 500;
 
   private final DeadlineQueue<ShardId> deadlines = new DeadlineQueue<>();
@@ -100,24 +95,7 @@ public final class ShardExpiry {
     }
     return DeadlineQueue.computeDeadline(
         lease.getIdleSinceRunningMillis(),
-        getLeasePeriodMillis(Objects.requireNonNull(state.indices().get(shardId.indexUuid()))));
-  }
-
-  /**
-   * Gives {@code shard} one lease for each cluster, ordered by UUID. That of {@code preferred}
-   * replaces that of {@code others}.
-   */
-  public static ShardPlacement.Builder mergeLeases(
-      ShardPlacement.Builder shard, List<RetentionLease> preferred, List<RetentionLease> others) {
-    Map<String, RetentionLease> leasesByUuid = new TreeMap<>();
-    Stream.concat(preferred.stream(), others.stream())
-        .forEach(lease -> leasesByUuid.putIfAbsent(lease.getClusterUuid(), lease));
-    return shard.clearLeases().addAllLeases(leasesByUuid.values());
-  }
-
-  /** Returns how long the history of {@code index} is kept for a follower that does not fetch. */
-  public static long getLeasePeriodMillis(IndexInfo index) {
-    String period = index.getSettingsOrDefault(IndexSettings.LEASE_PERIOD, DEFAULT_LEASE_PERIOD);
-    return Quantities.parseStoredDuration(IndexSettings.LEASE_PERIOD, period).toMillis();
+        ShardLeases.getLeasePeriodMillis(
+            Objects.requireNonNull(state.indices().get(shardId.indexUuid()))));
   }
 }

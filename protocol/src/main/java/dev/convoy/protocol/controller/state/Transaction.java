@@ -61,6 +61,7 @@ public final class Transaction {
   private final RepairQueue repairQueue = new RepairQueue();
   private final List<MetadataDelta> steps = new ArrayList<>();
   private final Set<String> declaredChanges = new HashSet<>();
+  private final Set<String> automaticChanges = new HashSet<>();
   private final Map<Long, Long> unfreezeTimes = new HashMap<>();
   private ClusterState committedState;
   private ClusterState state;
@@ -241,6 +242,7 @@ public final class Transaction {
     ClusterState before = state;
     int firstStep = steps.size();
     declaredChanges.clear();
+    automaticChanges.clear();
     command.run();
     return CatalogChanges.recordCommand(
         this, before, List.copyOf(steps.subList(firstStep, steps.size())), declaredChanges);
@@ -249,6 +251,15 @@ public final class Transaction {
   /** Counts the value of a {@link ChangeKeys} key as set by the running command, changed or not. */
   public void recordChange(String key) {
     declaredChanges.add(key);
+  }
+
+  /** Counts the running command's change of {@code key} as one that no user has checked. */
+  public void recordAutomaticChange(String key) {
+    automaticChanges.add(key);
+  }
+
+  public boolean isAutomaticChange(String key) {
+    return automaticChanges.contains(key);
   }
 
   public IndexInfo getIndex(long uuid) {

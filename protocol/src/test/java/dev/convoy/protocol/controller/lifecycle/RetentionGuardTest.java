@@ -443,6 +443,35 @@ class RetentionGuardTest extends TwoClusterTestCase {
   }
 
   @Test
+  void restoredPolicyHoldsWhatItShortensAndReleasesNothing() {
+    putPolicy(home, "plain", SHORT);
+    Resource shorter = home.getState().findResource(Resource.Kind.LIFECYCLE_POLICY, "plain");
+    putPolicy(home, "plain", LONG);
+    createIndex(home, "orders", LIFECYCLE_NAME, "plain");
+
+    for (int count = 0; count < 2; count++) {
+      home.execute(Command.newBuilder().setPutResource(shorter).setIsRestored(true));
+      assertThat(home.getIndex("orders").getSettingsMap())
+          .containsEntry(LIFECYCLE_NAME, "_held:plain");
+    }
+  }
+
+  @Test
+  void restoredPolicyEndsNoPause() {
+    home.update(Completeness::trackLineage);
+    putPolicy(home, "plain", SHORT);
+    createIndex(home, "orders", LIFECYCLE_NAME, "plain");
+    Resource policy = home.getState().findResource(Resource.Kind.LIFECYCLE_POLICY, "plain");
+    east.follow(home, "*");
+    east.promote(2);
+
+    east.execute(Command.newBuilder().setPutResource(policy).setIsRestored(true));
+    east.advance(Duration.ofHours(2 * SHORT));
+
+    assertThat(east.getIndex("orders")).isNotNull();
+  }
+
+  @Test
   void templateCopyOfAPromotionAwaitsTheConfirmationOfItsOriginal() {
     home.update(Completeness::trackLineage);
     putStreamPolicy(home, "long", LONG);

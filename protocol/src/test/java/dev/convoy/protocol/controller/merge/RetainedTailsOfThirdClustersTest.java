@@ -9,7 +9,7 @@ import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Members;
-import dev.convoy.protocol.controller.placement.ShardExpiry;
+import dev.convoy.protocol.controller.state.ShardLeases;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,7 +81,7 @@ class RetainedTailsOfThirdClustersTest extends TwoClusterTestCase {
 
   @Test
   void followerRemovesItsCopiesAfterTheLeasePeriod() {
-    long periodMillis = ShardExpiry.getLeasePeriodMillis(home.getIndex("orders"));
+    long periodMillis = ShardLeases.getLeasePeriodMillis(home.getIndex("orders"));
     deleteOnEastAndMirrorOnHome();
 
     home.advance(Duration.ofMillis(periodMillis));

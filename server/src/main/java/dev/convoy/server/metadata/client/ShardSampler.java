@@ -8,7 +8,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.model.proto.ShardSurveyRequest;
-import dev.convoy.protocol.controller.lifecycle.PromotionLeases;
+import dev.convoy.protocol.controller.leadership.PromotionLeases;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.server.copy.ShardService;
 import java.io.IOException;

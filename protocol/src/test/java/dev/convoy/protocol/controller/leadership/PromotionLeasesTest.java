@@ -1,4 +1,4 @@
-package dev.convoy.protocol.controller.lifecycle;
+package dev.convoy.protocol.controller.leadership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,9 +8,6 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
-import dev.convoy.protocol.controller.leadership.Completeness;
-import dev.convoy.protocol.controller.leadership.Leadership;
-import dev.convoy.protocol.controller.leadership.RoleChanges;
 import dev.convoy.protocol.controller.merge.TailSources;
 import java.time.Duration;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.convoy.protocol.controller.lifecycle;
+package dev.convoy.protocol.controller.leadership;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
@@ -11,15 +11,10 @@ import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.leadership.Completeness;
-import dev.convoy.protocol.controller.leadership.EpochProofs;
-import dev.convoy.protocol.controller.leadership.Leadership;
-import dev.convoy.protocol.controller.leadership.MemberReports;
-import dev.convoy.protocol.controller.leadership.RoleChanges;
-import dev.convoy.protocol.controller.placement.ShardExpiry;
 import dev.convoy.protocol.controller.state.DeadlineQueue;
 import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.RunningClock;
+import dev.convoy.protocol.controller.state.ShardLeases;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,9 +68,11 @@ public final class PromotionLeases {
                 .addAllAbsentMembers(Lists.copyWithout(promotion.getAbsentMembersList(), member)));
     ClusterState state = transaction.getState();
     List<IndexInfo> indices = new ArrayList<>();
-    state.unfrozenIndices().values().stream()
-        .filter(index -> source.indices().containsKey(index.getUuid()))
-        .forEach(indices::add);
+    if (!isFormerLeader(state.cluster(), member)) {
+      state.unfrozenIndices().values().stream()
+          .filter(index -> source.indices().containsKey(index.getUuid()))
+          .forEach(indices::add);
+    }
     for (String name : source.streams().keySet()) {
       StreamInfo stream = state.streams().getOrDefault(name, StreamInfo.getDefaultInstance());
       stream.getIndexUuidsList().reversed().stream()
@@ -98,24 +95,18 @@ public final class PromotionLeases {
     }
   }
 
-  /**
-   * Returns whether an absent follower may need the whole history of {@code index}. A former leader
-   * whose report is outstanding has never fetched, and delays no compaction.
-   */
+  /** Returns whether an absent follower may need the whole history of {@code index}. */
   public static boolean retainsHistory(ClusterInfo cluster, IndexInfo index) {
     PromotionRecord promotion = getPromotion(cluster);
     return promotion.getAbsentMembersList().stream()
             .filter(member -> isAbsent(cluster, member))
             .filter(member -> !MemberReports.isExcluded(cluster, member))
-            .anyMatch(
-                member ->
-                    EpochProofs.listUnproven(cluster).stream()
-                        .noneMatch(epoch -> epoch.getLeader().equals(member)))
+            .anyMatch(member -> !isFormerLeader(cluster, member))
         && !hasExpired(promotion.getRunningMillis(), index, RunningTime.getMillis(cluster));
   }
 
   /** Returns whether the catalog of {@code member} has not been merged since the promotion. */
-  static boolean isAbsent(ClusterInfo cluster, String member) {
+  public static boolean isAbsent(ClusterInfo cluster, String member) {
     return getPromotion(cluster).getAbsentMembersList().contains(member)
         && cluster.getFailover().getUnadoptedClustersList().contains(member);
   }
@@ -124,7 +115,7 @@ public final class PromotionLeases {
    * Returns whether a lease that is missing on {@code index} still counts. No follower could take
    * one before the promotion or before the index existed, so its period begins at the later one.
    */
-  static boolean isMissingLeaseValid(Transaction transaction, IndexInfo index) {
+  public static boolean isMissingLeaseValid(Transaction transaction, IndexInfo index) {
     long startMillis =
         Math.max(
             getPromotion(transaction.getCluster()).getRunningMillis(),
@@ -136,7 +127,7 @@ public final class PromotionLeases {
    * Returns whether {@code member} led before the promotion, and so holds the shard of {@code
    * sample}, which has had no record since.
    */
-  static boolean isHeldByPredecessor(
+  public static boolean isHeldByPredecessor(
       ClusterInfo cluster, String member, IndexInfo index, ShardSample sample) {
     boolean isUnchanged =
         FrozenLogs.isFrozen(index)
@@ -153,6 +144,12 @@ public final class PromotionLeases {
         && !index.getStream().isEmpty()
         && !FrozenLogs.isFrozen(index)
         && index.getOrigin().getEpoch() < cluster.getEpoch();
+  }
+
+  /** A former leader whose report is outstanding has never fetched the indices that it holds. */
+  private static boolean isFormerLeader(ClusterInfo cluster, String member) {
+    return EpochProofs.listUnproven(cluster).stream()
+        .anyMatch(epoch -> epoch.getLeader().equals(member));
   }
 
   private static void storePromotion(Transaction transaction, String completePredecessor) {
@@ -178,7 +175,7 @@ public final class PromotionLeases {
   }
 
   private static boolean hasExpired(long startMillis, IndexInfo index, long nowMillis) {
-    return DeadlineQueue.computeDeadline(startMillis, ShardExpiry.getLeasePeriodMillis(index))
+    return DeadlineQueue.computeDeadline(startMillis, ShardLeases.getLeasePeriodMillis(index))
         <= nowMillis;
   }
 
@@ -191,6 +188,6 @@ public final class PromotionLeases {
             .setIdleSinceRunningMillis(transaction.getRunningMillis())
             .build();
     transaction.putShard(
-        ShardExpiry.mergeLeases(shard.toBuilder(), shard.getLeasesList(), List.of(lease)));
+        ShardLeases.mergeLeases(shard.toBuilder(), shard.getLeasesList(), List.of(lease)));
   }
 }
