@@ -12,6 +12,7 @@ import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.CRC32C;
@@ -86,8 +87,10 @@ final class PositionMarker {
     ClusterInfo cluster = control.getState().cluster();
     for (BootPosition end : cluster.getBoot().getUncheckedEndsList()) {
       long maxVersion = 0;
-      for (String key : store.listObjects(formatPrefix(cluster, end.getBootId())).keySet()) {
-        maxVersion = Math.max(maxVersion, readVersion(key, end.getBootId()));
+      for (Map.Entry<String, Long> object :
+          store.listObjects(formatPrefix(cluster, end.getBootId())).entrySet()) {
+        maxVersion =
+            Math.max(maxVersion, readVersion(object.getKey(), object.getValue(), end.getBootId()));
       }
       if (maxVersion > end.getVersion()) {
         LOGGER.warn(
@@ -103,10 +106,15 @@ final class PositionMarker {
   }
 
   /** Returns 0 for a missing or corrupt object. */
-  private long readVersion(String key, long bootId) throws IOException {
+  private long readVersion(String key, long listedBytes, long bootId) throws IOException {
     byte[] content = store.getObject(key, MAX_BYTES);
     if (content == null) {
       return 0;
+    }
+    if (listedBytes == OBJECT_BYTES && content.length != OBJECT_BYTES) {
+      throw new IOException(
+          "the store has returned %d bytes for [%s], which has %d"
+              .formatted(content.length, key, listedBytes));
     }
     long version = content.length == OBJECT_BYTES ? ByteBuffer.wrap(content).getLong() : 0;
     if (!Arrays.equals(content, encodePosition(bootId, version))) {

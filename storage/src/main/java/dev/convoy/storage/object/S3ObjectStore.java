@@ -30,10 +30,10 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.Delete;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
@@ -168,10 +168,11 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
   public Map<String, Long> listObjects(String prefix) throws IOException {
     try {
       Map<String, Long> sizes = new HashMap<>();
-      client
-          .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))
-          .contents()
-          .forEach(object -> sizes.put(object.key(), getReadableSize(object)));
+      for (ListObjectsV2Response page :
+          client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))) {
+        checkPage(page.isTruncated(), page.nextContinuationToken());
+        page.contents().forEach(object -> sizes.put(object.key(), getReadableSize(object)));
+      }
       return sizes;
     } catch (RuntimeException e) {
       throw createFailure("list", prefix, e);
@@ -181,12 +182,14 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
   @Override
   public List<String> listDirectories(String prefix) throws IOException {
     try {
-      return client
-          .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix).delimiter("/"))
-          .commonPrefixes()
-          .stream()
-          .map(CommonPrefix::prefix)
-          .toList();
+      List<String> directories = new ArrayList<>();
+      for (ListObjectsV2Response page :
+          client.listObjectsV2Paginator(
+              request -> request.bucket(bucket).prefix(prefix).delimiter("/"))) {
+        checkPage(page.isTruncated(), page.nextContinuationToken());
+        page.commonPrefixes().forEach(directory -> directories.add(directory.prefix()));
+      }
+      return directories;
     } catch (RuntimeException e) {
       throw createFailure("list", prefix, e);
     }
@@ -224,6 +227,7 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
         for (ListObjectVersionsResponse page :
             client.listObjectVersionsPaginator(
                 request -> request.bucket(bucket).prefix(directory))) {
+          checkPage(page.isTruncated(), page.nextKeyMarker());
           page.versions()
               .forEach(entry -> versions.add(identifyVersion(entry.key(), entry.versionId())));
           page.deleteMarkers()
@@ -251,9 +255,25 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
           throw new IOException(
               "cannot delete from bucket [" + bucket + "]: " + response.errors().getFirst());
         }
+        long objectCount = batch.stream().distinct().count();
+        if (response.deleted().size() < objectCount) {
+          throw new IllegalStateException(
+              "the response confirms %d of %d deletions"
+                  .formatted(response.deleted().size(), objectCount));
+        }
       } catch (RuntimeException e) {
         throw createFailure("delete", batch.getFirst().key(), e);
       }
+    }
+  }
+
+  /** The SDK turns a 200 response with no body, or another document, into a page without fields. */
+  private static void checkPage(@Nullable Boolean isTruncated, @Nullable String nextPageToken) {
+    if (isTruncated == null) {
+      throw new IllegalStateException("the response is no listing: it lacks [IsTruncated]");
+    }
+    if (isTruncated && (nextPageToken == null || nextPageToken.isEmpty())) {
+      throw new IllegalStateException("the listing is truncated, but names no next page");
     }
   }
 
@@ -285,6 +305,11 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
       Long length = body.response().contentLength();
       InputStream input = new MinimumRateInputStream(body);
       String range = body.response().contentRange();
+      if (Objects.equals(length, 0L)
+          && body.response().eTag() == null
+          && body.response().lastModified() == null) {
+        throw new IllegalStateException("the response has no body, [ETag] or [Last-Modified]");
+      }
       if (range != null) {
         long objectBytes = Long.parseLong(range.substring(range.indexOf('/') + 1));
         return readParts(key, input, Math.clamp(objectBytes, 0, maxBytes));

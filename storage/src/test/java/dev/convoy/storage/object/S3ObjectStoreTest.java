@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class S3ObjectStoreTest {
@@ -87,6 +88,33 @@ class S3ObjectStoreTest {
     assertThat(requestCount).hasValue(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "<html><body>maintenance</body></html>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"
+      })
+  void responseWithoutItsResultIsAnIoFailure(String body) {
+    respondWith(200, body);
+
+    assertThatThrownBy(() -> store.listObjects("prefix")).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.listDirectories("prefix")).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.deleteObjects(List.of("key"))).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void responseWithoutABodyOrMetadataIsNoEmptyObject() {
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+
+    assertThatThrownBy(() -> store.getObject("key", 100)).hasMessageContaining("has no body");
+  }
+
   @Test
   void archivedObjectIsReadAsMissing() throws IOException {
     respondWith(403, "<Error><Code>InvalidObjectState</Code></Error>");
@@ -99,7 +127,7 @@ class S3ObjectStoreTest {
   void listingMarksArchivedObjects(String storageClass, long expectedSize) throws IOException {
     respondWith(
         200,
-        "<ListBucketResult><Contents><Key>key</Key><Size>5</Size><StorageClass>"
+        "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>key</Key><Size>5</Size><StorageClass>"
             + storageClass
             + "</StorageClass></Contents></ListBucketResult>");
 
