@@ -17,6 +17,7 @@ Status: open
   - A restore from file copies went unnoticed ([disks-3](disks-3-file-copy-passes-for-restart.md)).
   - `mark_restored` had no effect at feature level 1 (operator-5).
   - A restore went unnoticed although the store held a later upload, or the backup was over 70 s old ([rollback-1](rollback-1-unmarked-restore-behind-store.md)).
+  - A leader with followers answered as complete before its store had answered ([known-23](known-23-restored-leader-complete-while-store-is-down.md)). A cluster without followers still does.
 - **Why no fix is possible for the rest.**
   - *A restore of which the store holds no evidence, two lost clusters, or a lost manual leader that nobody heard of.* Every disk that knew of the write is gone. The remaining
     disks, stores and members are in a state that a crash without that write produces too, after which reads must become complete. Only a record

@@ -36,7 +36,7 @@ Comparing each shard's log with the newer manifests was rejected: it needs a lis
 
 ## What remains
 
-Nothing waits for the comparison, so reads can be complete until it ends, a few seconds after the boot or after the store's return. A backup from below feature level 3, or of
+A cluster without followers does not wait for the comparison ([known-23](known-23-restored-leader-complete-while-store-is-down.md)), so its reads can be complete until it ends, a few seconds after the boot or after the store's return. A backup from below feature level 3, or of
 a cluster that has not booted since the first release, is noticed only by a later boot. repair-1 and journal-14 have the restores that leave no evidence.
 
 ## Cost

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.failover;
 
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.controller.leadership.BootPositions;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
@@ -121,6 +122,8 @@ final class CompletenessMonitor {
       if (!isMergeOutstanding
           && !Leadership.isFenced(cluster)
           && !mayExcludeRunningMember(cluster, nowNanos)
+          && (!BootPositions.mayRevealLostWrites(cluster)
+              || cluster.getLeadership().getLossAccepted())
           && trustedUntilNanos > nowNanos + MIN_REMAINING_NANOS) {
         Completeness.markComplete(transaction);
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.Epochs;
+import dev.convoy.model.proto.BootPosition;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
@@ -262,6 +263,31 @@ class MembershipWithoutGroupTest {
     assertThat(home.isIncomplete()).isTrue();
 
     home.acceptLoss();
+    assertThat(home.isIncomplete()).isFalse();
+  }
+
+  @Test
+  void bootedLeaderIsIncompleteUntilItsStoreHasAnsweredOrTheLossIsAccepted() {
+    var home = new Cluster("home", "east");
+    startFollower("east");
+    runSeconds(5);
+    home.boot();
+    home.submitRecord(LeaderRecords.createRecord(home.getInfo()));
+    runSeconds(30);
+    assertThat(home.isIncomplete()).isTrue();
+
+    for (BootPosition end : home.getInfo().getBoot().getUncheckedEndsList()) {
+      home.fixture.execute(
+          Command.newBuilder().setCheckBoot(BootStamp.newBuilder().setStoredPosition(end)));
+    }
+    runSeconds(2);
+    assertThat(home.isIncomplete()).isFalse();
+
+    home.boot();
+    runSeconds(30);
+    assertThat(home.isIncomplete()).isTrue();
+    home.acceptLoss();
+    runSeconds(5);
     assertThat(home.isIncomplete()).isFalse();
   }
 

@@ -24,6 +24,16 @@ public final class BootPositions {
     return cluster.getBoot().getCount() > 0;
   }
 
+  /**
+   * Returns whether the object store may yet reveal that this cluster has forgotten writes of an
+   * epoch that it led. Only a cluster that has had a member knows that it has a store.
+   */
+  public static boolean mayRevealLostWrites(ClusterInfo cluster) {
+    return cluster.getLeadership().getHasLeaderRecord()
+        && cluster.getBoot().getUncheckedEndsList().stream()
+            .anyMatch(end -> end.getUnprovenEpoch() != 0);
+  }
+
   /** {@code state} must be committed. */
   public static BootPosition getPosition(ClusterState state) {
     return createPosition(state.cluster(), state.version());
