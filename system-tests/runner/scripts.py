@@ -69,6 +69,10 @@ def parse_verdict(exit_status: int, output: str) -> tuple[Outcome, str]:
     return Outcome.SETUP_ERROR, f"exit status {exit_status} without a verdict"
 
 
+def create_environment(launcher: pathlib.Path, context: JobContext) -> dict[str, str]:
+    return {"CONVOY": str(launcher), "BASE_PORT": str(context.base_port), "PYTHONPATH": str(CASES_DIRECTORY / "lib"), "PYTHONDONTWRITEBYTECODE": "1"}
+
+
 class ScriptJob(Job):
     needs_ports = True
 
@@ -83,8 +87,7 @@ class ScriptJob(Job):
         """A violation is final, so no repetition can hide one."""
         source = self.script.read_text()
         launcher = self.installation.launcher if self.script.parent.name in PLAIN_JVM_DIRECTORIES else self.installation.fast_launcher
-        environment = {"CONVOY": str(launcher), "BASE_PORT": str(context.base_port), "PYTHONPATH": str(CASES_DIRECTORY / "lib"),
-                       "PYTHONDONTWRITEBYTECODE": "1"}
+        environment = create_environment(launcher, context)
         for variable, commit in RELEASE_COMMITS.items():
             release_directory = build_release(commit)
             if release_directory:
@@ -106,6 +109,21 @@ class ScriptJob(Job):
         return Status.FAILED, ("the journal lists this bug as open, but it does not show; " if outcome is Outcome.CORRECT else "") + verdict
 
 
+class PowerLossJob(Job):
+    """A short run of the search for losses in power failures. It is never repeated."""
+    name = "history.check_power_loss"
+    needs_ports = True
+
+    def __init__(self, installation: Installation) -> None:
+        self.installation = installation
+
+    def run(self, context: JobContext) -> list[Result]:
+        command = [sys.executable, ROOT_DIRECTORY / "system-tests/history/check_power_loss.py", "--nodes", "1", "--seconds", "40", "--seed", "1"]
+        environment = create_environment(self.installation.fast_launcher, context)
+        outcome, verdict = parse_verdict(*context.run_process(command, ROOT_DIRECTORY, environment, TIMEOUT_SECONDS))
+        return [Result(self.name, {Outcome.CORRECT: Status.PASSED, Outcome.SKIPPED: Status.SKIPPED}.get(outcome, Status.FAILED), verdict)]
+
+
 def list_script_jobs(selection: Selection, installation: Installation) -> list[Job]:
-    jobs = (ScriptJob(bug, script, installation) for bug in list_bugs() for script in bug.scripts)
+    jobs = [*(ScriptJob(bug, script, installation) for bug in list_bugs() for script in bug.scripts), PowerLossJob(installation)]
     return [job for job in jobs if selection.includes(job.name)]
