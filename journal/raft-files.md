@@ -20,7 +20,7 @@ several failed reads for missing files. Convoy took every failure of its start f
 | Option | Verdict |
 |---|---|
 | Ratis's policy `WARN_AND_RETURN` | It cuts the log at any damage, so the only controller would silently lose commits |
-| Torn if no valid entry follows | A damaged last entry, which was acknowledged, would be cut. A follower's batch whose later page persists first would count as damage. It remains the rule without a marker |
+| Torn if no valid entry follows | A damaged last entry, which was acknowledged, would be cut. A follower's batch whose later page persists first would count as damage. Without a marker a stricter form applies: only the start of an entry, with zeros after it, is torn |
 | A marker without its own fsync | After a power loss it lags by up to 30 s, which is when it is read |
 | A marker that is fsynced after each batch | Chosen. It costs a second fsync per batch, as `wal/synced` does |
 
@@ -32,5 +32,6 @@ check of its flush index. With `statemachine.data.sync=false`, the log thread ca
 
 ## What remains
 
+- An earlier release does not update the marker. After a rollback it is ignored ([admin-4](bugs/admin-4-rollback-leaves-outdated-raft-marker.md)).
 - If every controller's files are damaged, no log is kept. The `problem` says so, and the files stay in `raft-corrupt-*`.
 - With several controllers, a log that ends cleanly before its marker is not damage, because a crash during a truncation leaves the same.

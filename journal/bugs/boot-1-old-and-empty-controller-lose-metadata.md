@@ -24,8 +24,7 @@ confirmed, or an operator sends `_trust_local_log`, which its `problem` names. A
 
 ## What remains
 
-- A peer that has lost only its Raft files still counts, so that corrupt files need no operator. The loss is then noticed only if that node's copies depend on the lost
-  metadata, which `Nodes.register` checks.
+- A peer that has lost only its Raft files still counted: [known-17](known-17-corrupt-controller-loses-metadata.md).
 - A peer that has copied part of the log counts too. It is like a second snapshot: [repair-1](repair-1-majority-of-snapshots.md).
 
 ## Cost

@@ -29,7 +29,13 @@ public final class DurableFiles {
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent, attributes);
       Files.createDirectories(directory, attributes);
-      syncDirectory(parent);
+      try {
+        syncDirectory(parent);
+      } catch (IOException failure) {
+        // A repeated call would take the directory for durable. Only an empty one is deleted.
+        var _ = directory.toFile().delete();
+        throw failure;
+      }
     }
   }
 

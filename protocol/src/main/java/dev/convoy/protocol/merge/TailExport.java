@@ -79,13 +79,14 @@ public final class TailExport {
     return export.readTail(request.getForkOnly() || isUnfollowed);
   }
 
-  /** The holder cancels such an import once it has mirrored the requester's catalog. */
+  /**
+   * The holder cancels such an import once it has mirrored the requester's catalog. A leader of
+   * 0.3.0 names no incarnation, and so waits for every import.
+   */
   private static void checkImportIncarnation(long importIncarnation, TailRequest request) {
-    if (importIncarnation != 0
-        && request.getIncarnation() != 0
-        && importIncarnation != request.getIncarnation()) {
+    if (importIncarnation != 0 && importIncarnation != request.getIncarnation()) {
       throw ConvoyException.shardUnavailable(
-          "the holder is importing a commit of the former incarnation " + importIncarnation);
+          "the holder is importing a commit of incarnation " + importIncarnation);
     }
   }
 

@@ -16,9 +16,10 @@ class TailExportTest {
     "5, 6, is importing a commit",
     "6, 6, entering epoch",
     "0, 6, entering epoch",
-    "5, 0, entering epoch"
+    "0, 0, entering epoch",
+    "5, 0, is importing a commit"
   })
-  void onlyAnImportFromAnotherIncarnationDefersTheRequest(
+  void onlyAnImportFromAnotherOrAnUnknownIncarnationDefersTheRequest(
       long importIncarnation, long requestIncarnation, String expectedReason) {
     var host =
         (MergeHost)

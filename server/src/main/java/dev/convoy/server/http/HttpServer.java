@@ -1,5 +1,6 @@
 package dev.convoy.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Sockets;
@@ -17,6 +18,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +34,15 @@ public final class HttpServer implements Closeable {
   /** Keeps what connections hold without a reservation to a small part of the heap. */
   private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
 
-  private static final int MAX_CONNECTIONS = 16_384;
+  /** Leaves a quarter of the descriptors to the logs, Raft, the shards and the transport. */
+  private static final long MAX_CONNECTIONS =
+      Math.min(
+          16_384,
+          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                  .getMaxFileDescriptorCount()
+              / 4
+              * 3);
+
   private static final int MAX_IO_THREADS = 8;
 
   /** The time to send the responses that end a drain. */

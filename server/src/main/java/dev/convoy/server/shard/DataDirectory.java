@@ -56,6 +56,8 @@ final class DataDirectory implements Closeable {
     }
     checkHardLinks();
     DurableFiles.syncDirectory(root);
+    // A killed process can have created a copy's directory without syncing its name.
+    DurableFiles.syncDirectory(root.resolve("shards"));
   }
 
   static boolean namesShard(String fileName) {
@@ -140,7 +142,7 @@ final class DataDirectory implements Closeable {
 
   static BootRecord readBootRecord(Path root) throws IOException {
     Path file = root.resolve("boot");
-    return Files.exists(file) ? BootRecord.decode(Files.readAllBytes(file)) : BootRecord.NONE;
+    return Files.notExists(file) ? BootRecord.NONE : BootRecord.decode(Files.readAllBytes(file));
   }
 
   void writeBootRecord(BootRecord record, ClusterInfo cluster) throws IOException {
@@ -163,7 +165,12 @@ final class DataDirectory implements Closeable {
       throws IOException {
     return Stream.of(FSDirectory.listAll(directory))
         .map(pattern::matcher)
-        .filter(name -> name.matches() && Files.isDirectory(directory.resolve(name.group())));
+        .filter(name -> name.matches() && mayBeDirectory(directory.resolve(name.group())));
+  }
+
+  /** An entry whose attributes cannot be read must not pass for a missing one. */
+  private static boolean mayBeDirectory(Path path) {
+    return !Files.isRegularFile(path) && !Files.notExists(path);
   }
 
   /** Without them writes would succeed, and every flush would fail. */

@@ -48,6 +48,12 @@ final class RaftDirectory implements Closeable {
   /** The first release refuses a {@code raft/} with this directory, before it changes anything. */
   private static final String UPGRADE_MARKER_NAME = "upgraded";
 
+  /**
+   * The {@link RaftSyncMarker} counts only beside this empty file. A release up to 0.4.0 does not
+   * update the marker, but deletes this file before it starts Raft.
+   */
+  private static final String MARKER_GUARD_NAME = "write-check";
+
   /** Version 2 has the same content, and keeps a release of level 2 from starting Raft. */
   private static final VersionRange MEMBERS_VERSIONS = new VersionRange("Raft member list", 1, 2);
 
@@ -125,8 +131,7 @@ final class RaftDirectory implements Closeable {
 
   /** Only reads. Throws a {@link CorruptDataException} if the group's files are damaged. */
   RaftRecovery checkFiles(UUID groupUuid) throws IOException {
-    return new RaftRecovery(
-        getGroupDirectory(groupUuid), RaftSyncMarker.readEntry(getMarkerFile()));
+    return new RaftRecovery(getGroupDirectory(groupUuid), readSyncedEntry());
   }
 
   /** Prepares the checked files of {@code group} for Ratis. The caller closes the result. */
@@ -146,6 +151,7 @@ final class RaftDirectory implements Closeable {
     var marker = new RaftSyncMarker(getMarkerFile());
     try {
       marker.writeEntry(recovery.getLastEntry());
+      Files.write(root.resolve(MARKER_GUARD_NAME), new byte[0]);
       DurableFiles.syncDirectory(root);
     } catch (IOException failure) {
       IOUtils.closeWhileHandlingException(marker);
@@ -273,7 +279,7 @@ final class RaftDirectory implements Closeable {
    * Throws if the disk is full or refuses writes. A failed start then says nothing of the files.
    */
   void checkWritable() throws IOException {
-    Path probe = root.resolve("write-check");
+    Path probe = root.resolve("space-check");
     try {
       Files.write(probe, new byte[START_SPACE_BYTES]);
     } finally {
@@ -284,7 +290,7 @@ final class RaftDirectory implements Closeable {
   /** Moves unreadable files aside and returns their new location. */
   Path quarantineFiles() throws IOException {
     try {
-      recordLostEntry(RaftSyncMarker.readEntry(getMarkerFile()));
+      recordLostEntry(readSyncedEntry());
     } catch (UnreadableFileException _) {
       // The end of the log stays unknown, as after the loss of the marker.
     }
@@ -347,6 +353,12 @@ final class RaftDirectory implements Closeable {
         .setClusterName(clusterName)
         .setIdentity(RaftIdentity.newBuilder().setClusterUuid(clusterUuid))
         .build();
+  }
+
+  private @Nullable LogEntryId readSyncedEntry() throws IOException {
+    return RaftFileAccess.readFileIfExists(root.resolve(MARKER_GUARD_NAME)) == null
+        ? null
+        : RaftSyncMarker.readEntry(getMarkerFile());
   }
 
   private void recordLostEntry(@Nullable LogEntryId entry) {

@@ -138,7 +138,7 @@ final class RaftRecovery {
     boolean isTorn =
         file.isOpen()
             && (syncedEntry == null
-                ? tail == Tail.INVALID
+                ? tail == Tail.PREFIX
                 : segment.getNextIndex() > syncedEntry.index());
     boolean isIncomplete = file.isOpen() || segment.getNextIndex() <= file.lastIndex();
     if ((tail != Tail.EMPTY && !isTorn) || (isIncomplete && !isLast)) {

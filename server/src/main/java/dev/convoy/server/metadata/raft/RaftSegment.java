@@ -30,14 +30,15 @@ record RaftSegment(Path path, long firstIndex, long lastIndex) {
   private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
   private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
   private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+  private static final int MAX_LENGTH_BYTES = 5;
   private static final int MAX_TERM_END_OFFSET = 32;
 
   /** What follows the valid entries. */
   enum Tail {
     EMPTY,
-    INVALID,
-    /** Invalid bytes, and after them a valid entry. */
-    INTERRUPTED
+    /** The start of an entry, and then only zeros. */
+    PREFIX,
+    INVALID
   }
 
   /**
@@ -131,31 +132,45 @@ record RaftSegment(Path path, long firstIndex, long lastIndex) {
   }
 
   private static Tail classifyTail(byte[] bytes, int startOffset, int endOffset) {
+    if (readChecksumOffset(bytes, startOffset) + Integer.BYTES <= endOffset) {
+      return Tail.INVALID;
+    }
+    // A damaged length can reach beyond the entries that follow.
     for (int offset = startOffset + 1; offset < endOffset; offset++) {
       if (readFrame(bytes, offset) != null) {
-        return Tail.INTERRUPTED;
+        return Tail.INVALID;
       }
     }
-    return Tail.INVALID;
+    return Tail.PREFIX;
+  }
+
+  /** Returns the offset after the varint at {@code offset}, which may exceed the array's length. */
+  private static int skipLength(byte[] bytes, int offset) {
+    int last = offset;
+    while (last < bytes.length && bytes[last] < 0 && last - offset < MAX_LENGTH_BYTES - 1) {
+      last++;
+    }
+    return last + 1;
+  }
+
+  /** Returns where the length of the entry at {@code offset} puts its checksum. */
+  private static long readChecksumOffset(byte[] bytes, int offset) {
+    int start = skipLength(bytes, offset);
+    long length = 0;
+    for (int index = Math.min(start, bytes.length) - 1; index >= offset; index--) {
+      length = (length << 7) | (bytes[index] & 0x7F);
+    }
+    return start + length;
   }
 
   /** Returns null unless a complete entry with a valid checksum begins at {@code offset}. */
   private static @Nullable Frame readFrame(byte[] bytes, int offset) {
-    long length = 0;
-    int start = offset;
-    for (int shift = 0; ; shift += 7) {
-      if (start >= bytes.length || shift >= Integer.SIZE) {
-        return null;
-      }
-      length |= (bytes[start] & 0x7FL) << shift;
-      if (bytes[start++] >= 0) {
-        break;
-      }
-    }
-    if (length == 0 || start + length + Integer.BYTES > bytes.length || bytes[start] != TERM_TAG) {
+    int start = skipLength(bytes, offset);
+    long checksumOffset = readChecksumOffset(bytes, offset);
+    if (checksumOffset + Integer.BYTES > bytes.length || bytes[start] != TERM_TAG) {
       return null;
     }
-    int end = start + (int) length;
+    int end = (int) checksumOffset;
     var checksum = new CRC32C();
     checksum.update(bytes, offset, end - offset);
     if (ByteBuffer.wrap(bytes).getInt(end) != (int) checksum.getValue()) {

@@ -306,7 +306,7 @@ public final class RaftSupervisor implements Closeable {
             ? "Raft stopped after the error in the node's log"
             : String.valueOf(corruption.getMessage()));
     failed.close();
-    if (corruption != null && controllers.getAddresses().size() > 1) {
+    if (corruption != null && !isOnlyMember(failed.getMembers())) {
       quarantineFiles(corruption);
     } else if (previous.voteGuard.isPollComplete() && !previous.voteGuard.isDiskTrusted()) {
       previous.storedPosition = failed.getStoredPosition();

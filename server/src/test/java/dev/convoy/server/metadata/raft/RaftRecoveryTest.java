@@ -59,6 +59,16 @@ class RaftRecoveryTest {
   }
 
   @Test
+  void damagedLastEntryIsCorruptionWithoutAMarker() throws IOException {
+    Path segment = writeSegment("log_inprogress_0", 0, 2);
+    byte[] content = Files.readAllBytes(segment);
+    content[content.length - 20] ^= 0x40;
+    Files.write(segment, Arrays.copyOf(content, 4096));
+
+    assertCorrupt(null);
+  }
+
+  @Test
   void validEntryAfterAnInvalidOneIsCutOffOnlyBeyondTheMarker() throws IOException {
     int offset = (int) Files.size(writeSegment("log_inprogress_0", 0, 0));
     Path segment = writeSegment("log_inprogress_0", 0, 2);
