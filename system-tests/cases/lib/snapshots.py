@@ -43,3 +43,14 @@ def store_large_index(port: int) -> None:
     call_api(port, "PUT", "/orders", {"settings": {"number_of_shards": 1}, "mappings": {"dynamic": False}})
     call_api(port, "POST", "/orders/_bulk", "".join('{"create":{}}\n{"note":"%s"}\n' % random.randbytes(5000).hex() for _ in range(200)))
     call_api(port, "POST", "/orders/_flush")
+
+
+def remove_object_store(cluster: Cluster) -> None:
+    cluster.run_command("down")
+    for node in cluster.list_nodes():
+        path = f"{cluster.directory}/{node['name']}/node.yaml"
+        with open(path) as file:
+            text = re.sub(r"(?m)^(object_store|remote_stores):.*\n(?:  .*\n)*", "", file.read())
+        with open(path, "w") as file:
+            file.write(text)
+    cluster.run_command("up")

@@ -6,21 +6,9 @@ Steps: three nodes without a store. Delete an index of one copy. Replace the dis
 Expected: within 90 s the restore has succeeded, failed or been refused.
 --control restarts that node on its own disk.
 """
-import re
-
 from common import Cluster, call_api, is_writable, send_request, wait_until
 from scenarios import IS_CONTROL, run_case, wait_for_green
-
-
-def remove_object_store(cluster: Cluster) -> None:
-    cluster.run_command("down")
-    for node in cluster.list_nodes():
-        path = f"{cluster.directory}/{node['name']}/node.yaml"
-        with open(path) as file:
-            text = re.sub(r"(?m)^(object_store|remote_stores):.*\n(?:  .*\n)*", "", file.read())
-        with open(path, "w") as file:
-            file.write(text)
-    cluster.run_command("up")
+from snapshots import remove_object_store
 
 
 def check_local_restore(cluster: Cluster, home: int) -> tuple[bool, str]:
