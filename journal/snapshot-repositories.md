@@ -86,6 +86,9 @@ The first snapshot took 16.1 s. Three further ones took 5.7, 5.3 and 4.9 s, copi
 Two attempts at it ended in the load. The first did not flush each generation, so 63,000 shards awaited their upload in a heap of 4 GB, and the snapshot requested all their flushes again after each timeout.
 It now has 2,000 outstanding. The second ran out of time at generation 163.
 
+**The check of shared objects,** with `--streams 20`, so that all 3,500 shards have data, at a load average of 30. Three unchanged snapshots took 0.82, 0.69 and 0.62 s on 0.4.0,
+and 2.1, 1.8 and 1.7 s with the check. Each build ran once, one after the other. The shards were small enough to be read whole.
+
 **Transfers,** at 1a1551d9, on eight cores of an idle machine: four for the node, with a heap of 4 GB. The index had 1.1 GB, and the load was 100 bulks of 50 events and 100 searches a second.
 Each row is one cluster, with two runs after a warm-up.
 

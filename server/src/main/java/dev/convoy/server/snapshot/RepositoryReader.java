@@ -41,6 +41,8 @@ public record RepositoryReader(CommitRepository objects) {
   record Catalog(@Nullable ObjectKey key, RepositoryCatalog content) {}
 
   /**
+   * What the catalogs of a repository list.
+   *
    * @param snapshots those of every cluster that has written to the repository, oldest first
    * @param failures by directory, why the catalog of another cluster cannot be read
    */

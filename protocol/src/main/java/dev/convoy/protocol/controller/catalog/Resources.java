@@ -41,6 +41,8 @@ public final class Resources {
   }
 
   /**
+   * Checks and stores {@code resource}.
+   *
    * @param isRestored whether {@code resource} comes from a snapshot. Merges and earlier releases
    *     leave templates and policies that a user could not store, and every reader tolerates them.
    */
