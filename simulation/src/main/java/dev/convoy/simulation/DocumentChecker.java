@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -285,14 +286,9 @@ final class DocumentChecker {
           () ->
               "id %s has a conflict entry, although versions order its puts: %s"
                   .formatted(id, writes));
-    } else if (writes.stream().allMatch(isCovered)) {
-      // A merge can void a write with an external version, but no write after the last such one.
-      checkConflicts(
-          id,
-          writes.reversed().stream()
-              .takeWhile(write -> write.operation.externalVersion() == null)
-              .toList()
-              .reversed());
+    }
+    if (writes.stream().allMatch(isCovered)) {
+      checkConflicts(id, writes);
     }
   }
 
@@ -405,11 +401,22 @@ final class DocumentChecker {
             < 0;
   }
 
-  /** A value that a writer overwrote unseen has an entry, unless a delete follows it. */
+  /**
+   * A value that a writer overwrote unseen has an entry, and so has a refused put, unless a delete
+   * follows it or an external version orders it.
+   */
   private void checkConflicts(String id, List<Write> writes) {
     int lastDelete = -1;
+    Set<Write> refused = Collections.newSetFromMap(new IdentityHashMap<>());
+    VersionModel versions = VersionModel.EMPTY;
     for (int position = 0; position < writes.size(); position++) {
-      lastDelete = writes.get(position).isDelete() ? position : lastDelete;
+      Write write = writes.get(position);
+      if (versions.refuses(write.operation)) {
+        refused.add(write);
+      } else if (write.isDelete()) {
+        lastDelete = position;
+      }
+      versions = versions.addOperation(write.operation);
     }
     List<Conflict> entries =
         writes.size() == 1
@@ -425,37 +432,58 @@ final class DocumentChecker {
                           && delete.operation.origin.isAfter(entry.version())),
           () -> "the conflict stream keeps a source of id %s after %s".formatted(id, delete));
     }
-    for (int position = lastDelete + 1; position < writes.size() - 1; position++) {
+    for (int position = lastDelete + 1; position < writes.size(); position++) {
       Write write = writes.get(position);
       List<Write> later = writes.subList(position + 1, writes.size());
+      if (isOrderedByVersion(write, writes)) {
+        continue;
+      }
       for (var field : write.operation.content.properties()) {
+        List<Write> overwriting =
+            later.stream()
+                .filter(
+                    other ->
+                        other.operation.type != WriteItem.Type.UPDATE
+                            || other.operation.content.has(field.getKey()))
+                .toList();
+        boolean isDisplaced = refused.contains(write) || !refused.containsAll(overwriting);
         Invariant.CONFLICTS_ARE_RECORDED.check(
-            !isOverwrittenUnseen(write, field, later)
+            !isDisplaced
+                || wasSeenOrDeleted(write, field, overwriting)
                 || entries.stream().anyMatch(entry -> hasValue(entry.source(), field)),
             () -> "%s of id %s vanished without an entry: %s".formatted(field, id, writes));
       }
     }
   }
 
-  private static boolean isOverwrittenUnseen(
-      Write write, Map.Entry<String, JsonNode> field, List<Write> later) {
-    List<Write> overwriting =
-        later.stream()
-            .filter(
+  private static boolean isOrderedByVersion(Write write, List<Write> writes) {
+    ExternalVersion version = write.operation.externalVersion();
+    return version != null
+        && writes.stream()
+            .filter(other -> other.number != write.number)
+            .anyMatch(
                 other ->
-                    other.operation.type != WriteItem.Type.UPDATE
-                        || other.operation.content.has(field.getKey()))
-            .toList();
-    return !overwriting.isEmpty()
-        && overwriting.stream()
-            .noneMatch(
-                other ->
-                    other.log.branch.equals(write.log.branch)
-                        || (other.shardId.shard() == write.shardId.shard()
-                            && other.log.marks.covers(write.operation.origin))
-                        || field.getValue().equals(other.operation.content.get(field.getKey()))
-                        || hasValue(
-                            other.log.getParent().findRecord(write.operation.id).source(), field));
+                    other.operation.externalVersion() != null
+                        ? other.operation.acknowledgement.version() >= version.value()
+                        : other.isDelete()
+                            && other.operation.acknowledgement.version() > version.value());
+  }
+
+  /**
+   * A delete among {@code overwriting} is a refused one, which an earlier join may have applied.
+   */
+  private static boolean wasSeenOrDeleted(
+      Write write, Map.Entry<String, JsonNode> field, List<Write> overwriting) {
+    return overwriting.stream()
+        .anyMatch(
+            other ->
+                other.isDelete()
+                    || other.log.branch.equals(write.log.branch)
+                    || (other.shardId.shard() == write.shardId.shard()
+                        && other.log.marks.covers(write.operation.origin))
+                    || field.getValue().equals(other.operation.content.get(field.getKey()))
+                    || hasValue(
+                        other.log.getParent().findRecord(write.operation.id).source(), field));
   }
 
   private static boolean hasValue(ByteString source, Map.Entry<String, JsonNode> field) {

@@ -4,6 +4,8 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.protocol.compaction.CompactionPlanner;
 import dev.convoy.protocol.compaction.CompactionStep;
+import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.merge.HiddenIndexErasure;
 import dev.convoy.protocol.replication.HistoryDemand;
 
 /** Carries out the steps of one copy's {@link CompactionPlanner}, one at a time. */
@@ -13,6 +15,7 @@ final class SimulatedCompaction {
   private final NodeProcess node;
   private final CompactionPlanner planner = new CompactionPlanner(1);
   private final SimulatedMergeHost mergeHost;
+  private final SimulatedMergeHost erasureHost;
   private boolean isRunning;
 
   SimulatedCompaction(SimulatedCopy copy, StoreClient store) {
@@ -20,12 +23,14 @@ final class SimulatedCompaction {
     this.store = store;
     node = copy.node;
     mergeHost = new SimulatedMergeHost(node);
+    erasureHost = new SimulatedMergeHost(node);
   }
 
   void startNextStep() {
     if (isRunning || !mergeHost.isIdle()) {
       return;
     }
+    eraseHiddenDocuments();
     HistoryDemand demand = node.findHistoryDemand(copy.shardId);
     if (demand != null) {
       CopyContents contents = copy.getContents();
@@ -41,6 +46,22 @@ final class SimulatedCompaction {
               ? copy.getAppliedEnd()
               : 0;
       runStep(planner.selectStep(node.getState(), node.machine.host.name, view, forcedEnd));
+    }
+  }
+
+  /** Like a reset, an erasure ends with the writes. Each scan starts anew, as after an election. */
+  private void eraseHiddenDocuments() {
+    if (copy.getIndex().getMergedInto() == 0
+        || node.world.writesEnded
+        || !erasureHost.isIdle()
+        || !Leadership.isLeader(node.getState().cluster())) {
+      return;
+    }
+    SimulatedWriter writer = copy.getWriter();
+    if (writer != null) {
+      var erasure = new HiddenIndexErasure(erasureHost, copy.shardId, writer.term);
+      erasureHost.runStep(
+          () -> erasure.eraseDocuments(() -> node.world.countEvent("scans of hidden indices")));
     }
   }
 
