@@ -241,7 +241,7 @@ final class DocumentChecker {
                         ? Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet())
                         : write.operation.origin.branch())
             .thenComparing(write -> !write.generation.getCreatedOutsideCatalog()));
-    List<ObjectNode> actual =
+    List<DocumentRecord> records =
         writes.stream()
             .map(
                 write ->
@@ -250,6 +250,9 @@ final class DocumentChecker {
                         write.shardId.shard()))
             .distinct()
             .map(shardId -> contents.apply(shardId).findRecord(id))
+            .toList();
+    List<ObjectNode> actual =
+        records.stream()
             .filter(DocumentRecord::isLive)
             .map(record -> (ObjectNode) Json.MAPPER.readTree(record.source().toByteArray()))
             .toList();
@@ -289,7 +292,24 @@ final class DocumentChecker {
     }
     if (writes.stream().allMatch(isCovered)) {
       checkConflicts(id, writes);
+      if (isVersioned && joinerWrites.isEmpty()) {
+        checkVersion(id, writes, records.getFirst());
+      }
     }
+  }
+
+  /** A lower version would accept a redelivery, and a higher one refuse the next record. */
+  private static void checkVersion(String id, List<Write> writes, DocumentRecord record) {
+    VersionModel versions = VersionModel.EMPTY;
+    for (Write write : writes) {
+      versions = versions.addOperation(write.operation);
+    }
+    long expected = versions.computeCurrentVersion();
+    Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
+        record.version() == expected,
+        () ->
+            "id %s has version %d, expected %d after %s"
+                .formatted(id, record.version(), expected, writes));
   }
 
   /** No external version orders a put behind a delete without one that has the same version. */

@@ -29,6 +29,11 @@ record VersionModel(
     }
   }
 
+  /** Returns the version with which the leader compares the next write. */
+  long computeCurrentVersion() {
+    return Math.max(highestVersion, putVersion + (isReplaced || updateBranch != null ? 1 : 0));
+  }
+
   boolean refuses(DocumentChecker.Operation operation) {
     ExternalVersion external = operation.externalVersion();
     if (external == null) {

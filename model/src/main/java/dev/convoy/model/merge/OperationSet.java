@@ -35,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 public record OperationSet(List<RecordedOperation> operations) {
   public static final OperationSet EMPTY = new OperationSet(List.of());
 
+  /**
+   * The puts with an external version that keep their values. Each boot begins a branch, so a
+   * record could otherwise carry a source for each boot since the last compaction.
+   */
+  private static final int MAX_EXTERNAL_PUTS = 4;
+
   /** Orders two copies of an operation. The greater one has the more exact kind, and values. */
   private static final Comparator<RecordedOperation> COPY_ORDER =
       Comparator.comparing((RecordedOperation operation) -> operation.kind() != Kind.DELETE)
@@ -243,6 +249,7 @@ public record OperationSet(List<RecordedOperation> operations) {
     var laterPaths = new HashSet<FieldPath>();
     var laterInBranch = new ArrayList<RecordedOperation>();
     boolean precedesInternalBase = false;
+    int externalPutCount = 0;
     for (RecordedOperation candidate : sorted.reversed()) {
       laterInBranch.removeIf(later -> !later.hasSameBranch(candidate));
       boolean isLastOfKind =
@@ -263,9 +270,12 @@ public record OperationSet(List<RecordedOperation> operations) {
                   : candidate.paths().stream()
                       .filter(path -> !path.isOverwrittenBy(laterPaths))
                       .toList());
-      if (isObsolete || !operation.setsValues()) {
+      if (isObsolete
+          || !operation.setsValues()
+          || (operation.isExternal() && externalPutCount >= MAX_EXTERNAL_PUTS)) {
         operation = operation.withValues(ByteString.EMPTY);
       }
+      externalPutCount += operation.isExternal() && !operation.values().isEmpty() ? 1 : 0;
       if (isLastOfKind || !operation.paths().isEmpty() || highest.contains(operation.origin())) {
         kept.add(operation);
       }

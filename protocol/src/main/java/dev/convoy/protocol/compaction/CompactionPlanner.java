@@ -55,8 +55,10 @@ public final class CompactionPlanner {
   /** Kept until it is reached, or a follower that is slower than its leader would never compact. */
   private long targetEnd;
 
-  /** The last {@link #targetEnd} below which restorable values were found, or 0. */
-  private long restorableEnd;
+  /** The last {@link #targetEnd} up to which the history was scanned, and the scan's result. */
+  private long scannedEnd;
+
+  private boolean hasRestorableValues;
 
   private final long minOfferedCount;
 
@@ -267,10 +269,11 @@ public final class CompactionPlanner {
         || !(index.getIncomplete() || Completeness.mayLackWrites(state.cluster(), visible))) {
       return false;
     }
-    if (restorableEnd != targetEnd && copy.holdsRestorableValues.test(targetEnd)) {
-      restorableEnd = targetEnd;
+    if (scannedEnd != targetEnd) {
+      hasRestorableValues = copy.holdsRestorableValues.test(targetEnd);
+      scannedEnd = targetEnd;
     }
-    return restorableEnd == targetEnd;
+    return hasRestorableValues;
   }
 
   /**

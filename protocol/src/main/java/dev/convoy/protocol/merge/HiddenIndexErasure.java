@@ -156,7 +156,7 @@ public final class HiddenIndexErasure {
     Origin origin = hidden.origins().base();
     return !hidden.isLive()
         && joinedMarks.covers(origin)
-        && (target.origins().lastDelete().isAfter(origin)
+        && (target.origins().base().isAfter(origin)
             || target
                 .listOperations()
                 .streamOperations()

@@ -86,10 +86,16 @@ class CompactionPlannerTest {
   }
 
   @Test
-  void compactionOfRestorableValuesWaitsUntilTheIndexIsComplete() {
+  void incompleteIndexWithoutRestorableValuesIsCompacted() {
     placement.getCommitBuilder().setEnd(END);
     snapshot.getIndicesBuilder(0).setIncomplete(true);
     assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
+  }
+
+  @Test
+  void compactionOfRestorableValuesWaitsUntilTheIndexIsComplete() {
+    placement.getCommitBuilder().setEnd(END);
+    snapshot.getIndicesBuilder(0).setIncomplete(true);
     holdsRestorableValues = true;
     assertThat(selectStep("a")).isEqualTo(new CompactionStep.Wait(Blocker.OUTSTANDING_TAIL));
     snapshot.getIndicesBuilder(0).setIncomplete(false);
