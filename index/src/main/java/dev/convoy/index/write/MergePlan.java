@@ -127,11 +127,11 @@ final class MergePlan implements MergeWriter {
 
   /**
    * A changed document gets the next version, unless a client has chosen its versions: a higher one
-   * would refuse that client's next write. So would that of a tombstone in a plain index, which can
-   * be an erasure.
+   * would refuse that client's next write. So would one in a hidden index, when it is joined again.
    */
   private long selectVersion(DocumentRecord record, @Nullable StoredDocument current) {
     return record.origins().versioning() != null
+            || index.getMergedInto() != 0
             || (!record.isLive() && index.getStream().isEmpty())
         ? record.version()
         : Math.max(record.version(), RecordPlan.computeNextVersion(current));

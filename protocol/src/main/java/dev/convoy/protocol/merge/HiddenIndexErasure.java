@@ -8,19 +8,24 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.IdPage;
-import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.RecordedOperation;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RecordRequest;
+import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
- * Deletes from one shard of a hidden index the documents that were deleted in the index into which
- * it is merged, so that compaction erases them in both. It waits until the target has joined them,
- * because their versions can refuse the target's deletes and puts.
+ * Deletes from one shard of a hidden index the documents that were deleted or replaced in the index
+ * into which it is merged, so that compaction erases them in both. It waits until the target has
+ * joined them, because their versions can refuse the target's deletes and puts.
  */
 public final class HiddenIndexErasure {
   private final MergeHost host;
@@ -35,7 +40,7 @@ public final class HiddenIndexErasure {
 
   private long sweptTargetStart;
 
-  /** Whether the current scan has left a document whose delete is not final yet. */
+  /** Whether the current scan has left a document whose delete or replacement is not final yet. */
   private boolean hasDeferredDelete;
 
   public HiddenIndexErasure(MergeHost host, ShardId shardId, long term) {
@@ -44,7 +49,10 @@ public final class HiddenIndexErasure {
     this.term = term;
   }
 
-  /** Returns a position of the target's log below which every delete has been repeated here. */
+  /**
+   * Returns a position of the target's log below which every delete and replacement has been
+   * repeated here.
+   */
   public long getSweptTargetStart() {
     return sweptTargetStart;
   }
@@ -93,41 +101,122 @@ public final class HiddenIndexErasure {
         return;
       }
       IdPage page = snapshot.listIds(fromSeqNo, TailExport.DECODED_PAGE_BYTES);
-      List<Conflict> versions =
-          page.idsBySeqNo().values().stream()
-              .distinct()
-              .map(snapshot::findRecord)
-              .filter(DocumentRecord::isLive)
-              .map(
-                  record ->
-                      Conflict.create(
-                          shardId, DocumentRecord.createAbsent(record.id()), record.origins(), ""))
-              .toList();
-      var erasure = new ConflictErasure(host, versions);
-      erasure.findErasedEntries(
-          erased -> {
-            hasDeferredDelete |= erasure.hasDeferredDelete();
-            host.runOnWriter(
-                shardId,
-                term,
-                writer -> planDeletes(writer, erased),
-                _ -> erasePages(page.end(), next));
-          });
+      Map<String, DocumentOrigins> documents = new LinkedHashMap<>();
+      page.idsBySeqNo().values().stream()
+          .distinct()
+          .map(snapshot::findRecord)
+          .filter(DocumentRecord::isLive)
+          .forEach(record -> documents.put(record.id(), record.origins()));
+      eraseDeleted(documents, () -> eraseReplaced(documents, () -> erasePages(page.end(), next)));
     }
   }
 
-  private static int planDeletes(MergeWriter writer, List<Conflict> erased) {
-    for (Conflict version : erased) {
-      DocumentRecord current = writer.findRecord(version.documentId());
-      if (current.isLive()
-          && current
-              .origins()
-              .streamOrigins()
-              .noneMatch(origin -> origin.isAfter(version.version()))) {
-        writer.putRecord(createTombstone(current, version.version()));
-      }
+  private void eraseDeleted(Map<String, DocumentOrigins> documents, MergeHost.Continuation next)
+      throws IOException {
+    List<Conflict> versions =
+        documents.entrySet().stream()
+            .map(
+                entry ->
+                    Conflict.create(
+                        shardId, DocumentRecord.createAbsent(entry.getKey()), entry.getValue(), ""))
+            .toList();
+    var erasure = new ConflictErasure(host, versions);
+    erasure.findErasedEntries(
+        erased -> {
+          hasDeferredDelete |= erasure.hasDeferredDelete();
+          Map<String, UnaryOperator<DocumentRecord>> changes = new LinkedHashMap<>();
+          erased.forEach(
+              version ->
+                  changes.put(
+                      version.documentId(), record -> createTombstone(record, version.version())));
+          changeDocuments(documents, changes, next);
+        });
+  }
+
+  /**
+   * A replacement is final once the target is complete, and so has written its conflict entries.
+   */
+  private void eraseReplaced(Map<String, DocumentOrigins> documents, MergeHost.Continuation next)
+      throws IOException {
+    ClusterState state = host.getState();
+    IndexInfo hidden =
+        state.indices().getOrDefault(shardId.indexUuid(), IndexInfo.getDefaultInstance());
+    IndexInfo target = state.indices().get(hidden.getMergedInto());
+    if (documents.isEmpty() || target == null || !ReplacedValues.areComparable(hidden, target)) {
+      next.run();
+      return;
     }
-    return erased.size();
+    if (hidden.getIncomplete() || Completeness.mayLackWrites(state.cluster(), target)) {
+      hasDeferredDelete = true;
+      next.run();
+      return;
+    }
+    var targetShardId = new ShardId(target.getUuid(), shardId.shard());
+    long collectedStart =
+        state
+            .shards()
+            .getOrDefault(targetShardId, ShardPlacement.getDefaultInstance())
+            .getCollectedStart();
+    RecordLookup.sendRequests(
+        host,
+        Map.of(targetShardId, RecordRequest.newBuilder().addAllIds(documents.keySet())),
+        responses -> {
+          RecordResponse response =
+              responses.getOrDefault(targetShardId, RecordResponse.getDefaultInstance());
+          var replaced =
+              new ReplacedValues(
+                  hidden,
+                  state.cluster().getEpoch(),
+                  Math.max(collectedStart, response.getFollowerEnd()));
+          Map<String, UnaryOperator<DocumentRecord>> changes = new LinkedHashMap<>();
+          response.getDocumentsList().stream()
+              .map(DocumentRecord::fromMessage)
+              .forEach(
+                  later ->
+                      changes.put(
+                          later.id(), record -> replaced.eraseValues(record, later.origins())));
+          changeDocuments(documents, changes, next);
+        });
+  }
+
+  /**
+   * Applies {@code changes} by id to the documents that still have their {@code scanned} origins.
+   */
+  private void changeDocuments(
+      Map<String, DocumentOrigins> scanned,
+      Map<String, UnaryOperator<DocumentRecord>> changes,
+      MergeHost.Continuation next)
+      throws IOException {
+    if (changes.isEmpty()) {
+      next.run();
+      return;
+    }
+    host.runOnWriter(
+        shardId,
+        term,
+        writer -> {
+          var plannedIds = new ArrayList<String>();
+          long sourceBytes = 0;
+          for (var change : changes.entrySet()) {
+            if (sourceBytes >= TailExport.PAGE_SOURCE_BYTES) {
+              break;
+            }
+            plannedIds.add(change.getKey());
+            DocumentRecord current = writer.findRecord(change.getKey());
+            if (current.origins().equals(scanned.get(change.getKey()))) {
+              DocumentRecord changed = change.getValue().apply(current);
+              sourceBytes += current.countSourceBytes();
+              if (!changed.equals(current)) {
+                writer.putRecord(changed);
+              }
+            }
+          }
+          return plannedIds;
+        },
+        plannedIds -> {
+          plannedIds.forEach(changes::remove);
+          changeDocuments(scanned, changes, next);
+        });
   }
 
   /**

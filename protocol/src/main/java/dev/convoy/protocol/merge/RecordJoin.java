@@ -347,7 +347,8 @@ final class RecordJoin {
         .collect(Collectors.toSet());
   }
 
-  private static @Nullable List<String> findReplacedValue(SourceObject source, FieldPath path) {
+  /** Returns the names of the value in {@code source} that an update of {@code path} replaces. */
+  static @Nullable List<String> findReplacedValue(SourceObject source, FieldPath path) {
     SourceObject object = source;
     List<String> names = path.names();
     for (int depth = 0; depth < names.size(); depth++) {
