@@ -11,7 +11,7 @@ from __future__ import annotations
 
 import pathlib
 
-from common import Cluster, call_api, wait_until
+from common import Cluster, call_api, log_message, wait_until
 from scenarios import IS_CONTROL, promote_region, read_sources, require_condition, run_case, wait_for_merge
 
 # Without a pattern, so that the files hold them as plain text.
@@ -34,6 +34,7 @@ def check_replaced_values(cluster: Cluster, home: int, east: int) -> tuple[bool,
         for port in (east, home):
             call_api(port, "POST", "/orders/_forcemerge")
             call_api(port, "POST", "/_flush")
+        log_message(call_api(east, "GET", "/_erasure"), call_api(home, "GET", "/_erasure"))
         return not any(call_api(port, "GET", "/_erasure")["pending"] for port in (east, home))
 
     call_api(home, "PUT", "/orders/_doc/shared" if IS_CONTROL else "/other/_doc/shared", {"n": 0})

@@ -48,6 +48,9 @@ final class DocumentChecker {
   private final Set<String> rejectedIds = new HashSet<>();
   private final Map<String, List<Write>> writesById = new LinkedHashMap<>();
 
+  /** By the id and new origin of a reordered write, the incarnations whose writes it stands for. */
+  private final Map<Map.Entry<String, Origin>, List<Long>> reorderedIncarnations = new HashMap<>();
+
   private int writeCount;
 
   /**
@@ -146,6 +149,10 @@ final class DocumentChecker {
                   operation,
                   writeCount++));
     }
+  }
+
+  void recordReorder(String id, Origin newOrigin, List<Long> incarnations) {
+    reorderedIncarnations.put(Map.entry(id, newOrigin), incarnations);
   }
 
   void recordConflict(Conflict conflict) {
@@ -273,6 +280,8 @@ final class DocumentChecker {
     boolean isVersioned =
         writes.stream().anyMatch(write -> write.operation.externalVersion() != null);
     if (isVersioned) {
+      List<Write> covered = writes.stream().filter(isCovered).toList();
+      writes.removeIf(write -> covered.stream().anyMatch(later -> isReorderedAs(write, later)));
       isCovered = isCovered.and(write -> !isSupersededAtJoin(write, writes));
     }
     Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
@@ -310,6 +319,18 @@ final class DocumentChecker {
         () ->
             "id %s has version %d, expected %d after %s"
                 .formatted(id, record.version(), expected, writes));
+  }
+
+  /**
+   * A reordered write has moved, so it neither refuses a version at its first origin nor repeats
+   * its own.
+   */
+  private boolean isReorderedAs(Write write, Write later) {
+    return later.number > write.number
+        && reorderedIncarnations
+            .getOrDefault(Map.entry(later.operation.id, later.operation.origin), List.of())
+            .contains(write.operation.origin.branch().incarnation())
+        && later.log.containsWrites(write.log);
   }
 
   /** No external version orders a put behind a delete without one that has the same version. */

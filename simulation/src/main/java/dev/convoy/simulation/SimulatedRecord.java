@@ -278,6 +278,7 @@ final class SimulatedRecord implements MergeWriter {
     }
     DocumentRecord current = findRecord(record.id());
     checkReorder(current, origin);
+    world.documents.recordReorder(record.id(), origin, cluster.getBoot().getIncarnationsList());
     ObjectNode content =
         current.isLive()
             ? (ObjectNode) Json.MAPPER.readTree(current.source().toByteArray())

@@ -208,6 +208,10 @@ final class PageJoin {
         return;
       }
       conflicts.addAll(RecordJoin.listConflicts(shardId, own, joined, offeredMarks));
+      DocumentRecord unmoved = VersionJoin.findUnmovedVersion(stored, own, joined);
+      if (unmoved != null) {
+        conflicts.add(RecordJoin.findConflict(shardId, unmoved, joined, offeredMarks));
+      }
       conflicts.addAll(RecordJoin.listConflicts(shardId, offered, joined, ownMarks));
     } catch (ConvoyException invalid) {
       // The holder's deletes hold even though its document cannot be stored.

@@ -14,6 +14,7 @@ import dev.convoy.model.merge.Versioning;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,18 +54,39 @@ final class VersionJoin {
    * refused, or null if that restores no values. The other side can displace those too.
    */
   static @Nullable DocumentRecord findRestoredVersion(DocumentRecord side, DocumentRecord joined) {
-    if (side.operations().countValueBytes() == 0
-        || !hasRefusedOperation(side, joined.operations())) {
+    return hasRefusedOperation(side, joined.operations())
+        ? undoOperations(side, joined.operations()::isRefused)
+        : null;
+  }
+
+  /**
+   * Like {@link #findRestoredVersion}, if {@link ForgottenBranches} has given the last operation of
+   * {@code stored} the origin of {@code reordered}. The values that it replaced did not move.
+   */
+  static @Nullable DocumentRecord findUnmovedVersion(
+      DocumentRecord stored, DocumentRecord reordered, DocumentRecord joined) {
+    Origin base = stored.origins().base();
+    return !base.equals(reordered.origins().base())
+            && hasRefusedOperation(reordered, joined.operations())
+        ? undoOperations(stored, origin -> origin.branch().equals(base.branch()))
+        : null;
+  }
+
+  /** Returns null if {@code record} keeps no replaced values. */
+  private static @Nullable DocumentRecord undoOperations(
+      DocumentRecord record, Predicate<Origin> isRefused) {
+    OperationSet operations = record.operations();
+    if (operations.countValueBytes() == 0) {
       return null;
     }
     List<Origin> refused =
-        side.operations()
+        operations
             .streamOperations()
             .filter(RecordedOperation::isExternal)
             .map(RecordedOperation::origin)
-            .filter(joined.operations()::isRefused)
+            .filter(isRefused)
             .toList();
-    return voidRefused(side, side.operations().attachValues(side.source()).markRefused(refused));
+    return voidRefused(record, operations.attachValues(record.source()).markRefused(refused));
   }
 
   /**

@@ -13,7 +13,10 @@ import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
+import dev.convoy.model.merge.OperationSet;
+import dev.convoy.model.merge.RecordedOperation;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,6 +102,74 @@ class ExternalVersionJoinTest {
 
     assertThat(TailExport.isCovered(tombstone.origins(), marks)).isTrue();
     assertThat(TailExport.isCovered(joined.origins(), marks)).isFalse();
+  }
+
+  @Test
+  void refusalOfAReorderedPutExposesTheValuesThatItReplaced() {
+    var version = new ExternalVersion(5, false);
+    ByteString userSource = ByteString.copyFromUtf8("{\"user\":1}");
+    var user =
+        new DocumentRecord(
+            "id",
+            DocumentOrigins.NONE.applyPut(createOrigin(1, 0), EventVersion.NONE),
+            1,
+            userSource);
+    DocumentRecord stored =
+        new DocumentRecord(
+                "id",
+                user.origins().applyVersioned(createOrigin(1, 1), true, version),
+                5,
+                ByteString.copyFromUtf8("{}"))
+            .withOperations(
+                user.listOperations()
+                    .appendOperation(
+                        RecordedOperation.createExternal(createOrigin(1, 1), true, version),
+                        user::source));
+    DocumentRecord reordered =
+        stored.withOrigins(stored.origins().applyVersioned(createOrigin(3, 0), true, version));
+
+    DocumentRecord joined = joinBothWays(reordered, createPut(2, new ExternalVersion(10, false)));
+
+    DocumentRecord unmoved = VersionJoin.findUnmovedVersion(stored, reordered, joined);
+    assertThat(findConflict(unmoved, joined).source()).isEqualTo(userSource);
+  }
+
+  @Test
+  void erasedValuesKeepThePutThatReplacedThemInEffect() {
+    var version = new ExternalVersion(5, false);
+    OperationSet operations =
+        new OperationSet(
+            List.of(
+                RecordedOperation.createInternal(
+                    createOrigin(2, 0), RecordedOperation.Kind.PUT, 1, List.of()),
+                RecordedOperation.createExternal(createOrigin(2, 1), true, version)));
+    DocumentRecord later =
+        new DocumentRecord(
+            "id",
+            DocumentOrigins.NONE.applyVersioned(createOrigin(2, 1), true, version),
+            5,
+            ByteString.copyFromUtf8("{}"),
+            operations);
+    DocumentRecord earlier = createPut(1, new ExternalVersion(10, false));
+
+    DocumentRecord joined = VersionJoin.joinRecords(later, earlier);
+
+    assertThat(joined.source()).isEqualTo(later.source());
+    assertThat(findConflict(earlier, joined)).isNotNull();
+  }
+
+  @Test
+  void repeatedJoinSkipsATombstoneWithTheVersionOfTheTargetsPut() {
+    Origin erased = createOrigin(1, 0);
+    var tombstone =
+        new DocumentRecord("id", DocumentOrigins.NONE.applyDelete(erased), 5, ByteString.EMPTY);
+    DocumentRecord target = createPut(2, new ExternalVersion(5, false));
+
+    assertThat(HiddenIndexErasure.mayBeErased(tombstone, target, HighWaterMarks.EMPTY)).isFalse();
+    assertThat(
+            HiddenIndexErasure.mayBeErased(
+                tombstone, target, HighWaterMarks.EMPTY.raise(erased.branch(), 1)))
+        .isTrue();
   }
 
   private static DocumentRecord joinBothWays(DocumentRecord first, DocumentRecord second) {
