@@ -11,7 +11,7 @@ from __future__ import annotations
 
 import pathlib
 
-from common import Cluster, call_api, log_message, wait_until
+from common import Cluster, call_api, wait_until
 from scenarios import IS_CONTROL, promote_region, read_sources, require_condition, run_case, wait_for_merge
 
 # Without a pattern, so that the files hold them as plain text.
@@ -34,7 +34,6 @@ def check_replaced_values(cluster: Cluster, home: int, east: int) -> tuple[bool,
         for port in (east, home):
             call_api(port, "POST", "/orders/_forcemerge")
             call_api(port, "POST", "/_flush")
-        log_message(call_api(east, "GET", "/_erasure"), call_api(home, "GET", "/_erasure"))
         return not any(call_api(port, "GET", "/_erasure")["pending"] for port in (east, home))
 
     call_api(home, "PUT", "/orders/_doc/shared" if IS_CONTROL else "/other/_doc/shared", {"n": 0})
@@ -51,7 +50,8 @@ def check_replaced_values(cluster: Cluster, home: int, east: int) -> tuple[bool,
     call_api(east, "PUT", "/orders/_doc/put", {"name": "anonymous"})
     call_api(east, "POST", "/orders/_update/updated", {"doc": {"address": {"street": "unknown"}}})
     expected = read_sources(home, "orders")
-    wait_until(compact_regions, 90, "_erasure is not pending")
+    # A node erases its write-ahead log at most once a minute, and the hidden index needs the second turn.
+    wait_until(compact_regions, 180, "_erasure is not pending")
     paths = list_files_with(cluster, MARKERS)
     promote_region(home)
     wait_for_merge(home)

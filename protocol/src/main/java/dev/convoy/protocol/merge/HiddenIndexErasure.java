@@ -75,7 +75,7 @@ public final class HiddenIndexErasure {
         List.of(
             target.getGarbageSinceMillis(),
             target.getCollectedStart(),
-            Completeness.mayLackWrites(state.cluster(), targetIndex) ? 0L : 1L);
+            isIncomplete(state, targetIndex) ? 0L : 1L);
     boolean hasNoGarbage = target.getGarbageSinceMillis() == 0 && target.getCollectedStart() == 0;
     boolean isJoinPending =
         target.getTailSourcesList().stream()
@@ -92,6 +92,11 @@ public final class HiddenIndexErasure {
           sweptTargetStart = hasDeferredDelete ? 0 : target.getCollectedStart();
           next.run();
         });
+  }
+
+  private boolean isIncomplete(ClusterState state, IndexInfo target) {
+    return Completeness.mayLackWrites(state.cluster(), target)
+        || state.indices().getOrDefault(shardId.indexUuid(), target).getIncomplete();
   }
 
   private void erasePages(long fromSeqNo, MergeHost.Continuation next) throws IOException {
@@ -146,7 +151,7 @@ public final class HiddenIndexErasure {
       next.run();
       return;
     }
-    if (hidden.getIncomplete() || Completeness.mayLackWrites(state.cluster(), target)) {
+    if (isIncomplete(state, target)) {
       hasDeferredDelete = true;
       next.run();
       return;
