@@ -20,6 +20,7 @@ The [manual](../README.md#manual) describes today's.
 | [id-checks](id-checks.md) | The cost of checking client ids in earlier generations |
 | [unlogged-acknowledgements](unlogged-acknowledgements.md) | No-ops, 409s and gets, which log no record |
 | [write-forwarding](write-forwarding.md) | Writes that reach a follower |
+| [request-leases](request-leases.md) | Why no request runs after its 503 |
 
 ## Following and the network
 

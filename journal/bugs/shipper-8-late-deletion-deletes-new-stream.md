@@ -1,6 +1,6 @@
 # shipper-8: a deletion runs after its 503, and deletes a later stream of that name
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of clients and connectors, on real processes, while following up [shipper-7](shipper-7-late-write-replaces-later-one.md). Kind: lost data.
   Trigger: a node is cut off while its command is in flight, and the name is used again before the partition ends.
@@ -11,8 +11,8 @@ Status: open
   The script's slow link only widens the moment in which the command is in flight.
 - **Cause, by reading.** `CommandRequest` has no deadline, and the controller keeps a silent connection for 90 s. `delete_stream` names the stream, whereas `delete_index` has a UUID.
   The receipts of `command_id` recognize only the node's own retries.
-- **Suggested fix.** Send the UUID of one of the stream's generations with the command, and refuse it if that stream is gone. For all other commands, send the running time
-  at which the sender gives up, and let the controller refuse them after it.
+- **Fix.** Every command of a user carries a [request lease](../request-leases.md), which the controller tests on arrival and in its loop. A node reports a failure, also a 4xx of its own retry,
+  only once the leases of its unanswered attempts have ended. A generation's UUID in `delete_stream` would have covered this command alone.
 - **Same mistake, by reading.** Every command that names its target. A late one replaces a newer template, policy or setting, which can shorten a retention; moves an alias back;
   or revokes a new key of the same name.
 - **Script.** `system-tests/cases/catalog/shipper_8_late_deletion_deletes_new_stream.py`

@@ -6,6 +6,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ForwardedCredential;
 import dev.convoy.model.proto.LinkTraffic;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.server.admin.CertificateMonitor;
 import dev.convoy.server.admin.DiskMonitor;
 import dev.convoy.server.admin.NodeStatisticsService;
@@ -238,6 +239,7 @@ public final class Node implements Closeable {
         startHttpServer(
             refuseWritesDuringBacklog(shards, authorizer),
             gate,
+            metadata.getRequestLeases(),
             security,
             admin.createRequestObserver());
     transport.shareEventLoops(server.getEventLoops());
@@ -259,6 +261,7 @@ public final class Node implements Closeable {
   private HttpServer startHttpServer(
       Authorizer authorizer,
       RequestGate gate,
+      RequestLeases leases,
       SecurityModule security,
       HttpServer.ResponseObserver observer)
       throws IOException {
@@ -278,7 +281,7 @@ public final class Node implements Closeable {
             observer);
 
     HttpServer server = addComponent(new HttpServer(address, options));
-    components.push(() -> server.drain(DRAIN_TIMEOUT));
+    components.push(() -> server.drain(DRAIN_TIMEOUT, leases));
     LOGGER.info(
         "node {} of cluster {} listens for HTTP on {}",
         config.nodeName(),

@@ -14,6 +14,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.ReadAdmission;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.server.metadata.client.MetadataService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import java.util.function.Function;
  * boot's confirmation are refused.
  */
 public final class ScriptedMetadata implements MetadataService {
+  private final RequestLeases requestLeases = new RequestLeases(1, System::nanoTime);
   private volatile CompletableFuture<?> groupSynchronization =
       CompletableFuture.completedFuture(true);
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
@@ -170,6 +172,11 @@ public final class ScriptedMetadata implements MetadataService {
   @Override
   public boolean hasCatalogLease() {
     return hasCatalogLease;
+  }
+
+  @Override
+  public RequestLeases getRequestLeases() {
+    return requestLeases;
   }
 
   @Override

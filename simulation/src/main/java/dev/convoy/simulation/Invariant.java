@@ -49,6 +49,8 @@ enum Invariant {
   CONDITIONS_HOLD,
   /** A leader commits a retried or replayed event at most once, and a refused one never. */
   EVENTS_ARE_STORED_ONCE,
+  /** No write is logged and committed after its client got an answer, except in a former log. */
+  ANSWERED_WRITES_ARE_FINAL,
   /** A merge appends no document that violates the leader's mapping. */
   DOCUMENTS_MATCH_MAPPING,
   /** The conflict stream has every value that was overwritten unseen, and none that was deleted. */

@@ -8,10 +8,13 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.LeaseRenewal;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.settings.Names;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.CoordinatorState;
@@ -32,6 +35,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One bulk to one name, on the path of {@code LeaderForwarder} and {@code WriteCoordinator}. Each
@@ -46,6 +50,7 @@ final class NameRequest implements ForwardedWrite.Host {
   private final NameSimulation simulation;
   private final Controller receiver;
   private final String name;
+  private final RequestLeases leases = new RequestLeases(1, () -> 0);
   private final boolean requiresAlias;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private boolean isFirstWrite = true;
@@ -94,8 +99,27 @@ final class NameRequest implements ForwardedWrite.Host {
   }
 
   @Override
+  public RequestLeases getLeases() {
+    return leases;
+  }
+
+  @Override
+  public Duration getResponseTimeout() {
+    return TIMEOUT;
+  }
+
+  @Override
+  public void sendRenewal(
+      String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback) {
+    tasks.add(() -> callback.accept(null));
+  }
+
+  @Override
   public void sendToLeader(
-      String address, ForwardedWrite.Request request, Consumer<ForwardedWrite.Response> callback) {
+      String address,
+      ForwardedWrite.Request request,
+      LeaseRenewal lease,
+      Consumer<ForwardedWrite.Response> callback) {
     Controller leader = simulation.getCluster(getState().cluster().getLeader());
     ForwardedWrite.Response response;
     if (Leadership.isLeader(leader.getState().cluster())) {
@@ -129,6 +153,7 @@ final class NameRequest implements ForwardedWrite.Host {
     private final Controller cluster;
     private final Queue<Runnable> responses = new ArrayDeque<>();
     private long nowNanos;
+    private final RequestLeases localLeases = new RequestLeases(1, () -> nowNanos);
 
     LocalWrite(Controller cluster) {
       this.cluster = cluster;
@@ -184,6 +209,11 @@ final class NameRequest implements ForwardedWrite.Host {
     @Override
     public long getNowNanos() {
       return nowNanos;
+    }
+
+    @Override
+    public RequestLeases getLeases() {
+      return localLeases;
     }
 
     @Override

@@ -26,6 +26,8 @@ import dev.convoy.protocol.replication.log.LostLog;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
 import dev.convoy.protocol.replication.message.ReplicationEvent;
 import dev.convoy.protocol.replication.message.Sender;
+import dev.convoy.protocol.request.ReceivedLeases;
+import dev.convoy.protocol.request.RequestLeases;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +52,8 @@ final class NodeProcess implements ReplicationHost {
   final SimulatedStoreMaintenance storeMaintenance;
   final SimulatedDetours detours;
   final SimulatedLoad load;
+  final RequestLeases requestLeases;
+  final ReceivedLeases receivedLeases = new ReceivedLeases();
   final Map<ShardId, SimulatedCopy> copies = new LinkedHashMap<>();
   private final SimulatedLog log;
   private @Nullable ReplicationNode replication;
@@ -71,6 +75,8 @@ final class NodeProcess implements ReplicationHost {
     storeMaintenance = new SimulatedStoreMaintenance(this);
     detours = new SimulatedDetours(this);
     load = new SimulatedLoad(loop);
+    // The clock has a random origin.
+    requestLeases = new RequestLeases(loop.getNanoTime(), loop::getNanoTime);
   }
 
   ClusterState getState() {

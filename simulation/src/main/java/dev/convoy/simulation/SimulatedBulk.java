@@ -8,6 +8,8 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.ShardWrite;
@@ -23,8 +25,12 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Hosts one {@link BulkWrite} on a node. If the node dies, the client gets no answer. */
 final class SimulatedBulk implements WriteHost {
@@ -34,10 +40,26 @@ final class SimulatedBulk implements WriteHost {
   private final NodeProcess node;
   private final World world;
   private final BulkWrite bulk;
-  private boolean finished;
+  private final Supplier<@Nullable ClockTime> callerExpiry;
+  private final BooleanSupplier isCallerFinished;
+
+  /** The node's state when the request finished, or null before that. */
+  private @Nullable ClusterState finalState;
 
   SimulatedBulk(NodeProcess node, List<BulkItem> items, Consumer<CheckpointToken> completion) {
+    this(node, items, () -> null, () -> false, completion);
+  }
+
+  /** {@code isCallerFinished} is whether the follower that forwarded the items has given up. */
+  SimulatedBulk(
+      NodeProcess node,
+      List<BulkItem> items,
+      Supplier<@Nullable ClockTime> callerExpiry,
+      BooleanSupplier isCallerFinished,
+      Consumer<CheckpointToken> completion) {
     this.node = node;
+    this.callerExpiry = callerExpiry;
+    this.isCallerFinished = isCallerFinished;
     world = node.world;
     var timeout =
         Duration.ofNanos(
@@ -49,7 +71,7 @@ final class SimulatedBulk implements WriteHost {
             world.shipper.getCoordinator(node),
             request,
             token -> {
-              finished = true;
+              finalState = getState();
               completion.accept(token);
             });
   }
@@ -67,6 +89,16 @@ final class SimulatedBulk implements WriteHost {
   @Override
   public long getNowNanos() {
     return node.loop.getNanoTime();
+  }
+
+  @Override
+  public RequestLeases getLeases() {
+    return node.requestLeases;
+  }
+
+  @Override
+  public @Nullable ClockTime getCallerExpiry() {
+    return callerExpiry.get();
   }
 
   @Override
@@ -106,12 +138,13 @@ final class SimulatedBulk implements WriteHost {
     if (relay != null) {
       world.countEvent("relayed writes");
     }
-    Consumer<List<ShardWriteResponse>> responder =
-        responses ->
+    BiConsumer<List<ShardWriteResponse>, ClockTime> responder =
+        (responses, clockReading) ->
             node.detours.sendResponse(
                 machine,
                 relay,
                 () -> {
+                  node.requestLeases.recordReading(primary.getTransportAddress(), clockReading);
                   request.finish(true);
                   answer.complete(responses);
                 });
@@ -137,15 +170,17 @@ final class SimulatedBulk implements WriteHost {
     node.loop.schedule(
         100 * Scheduler.MILLISECOND,
         () -> {
-          if (!finished) {
+          if (finalState == null) {
             bulk.checkProgress();
             scheduleProgressCheck();
           }
         });
   }
 
-  private static void submitWrites(
-      NodeProcess node, List<ShardWrite> writes, Consumer<List<ShardWriteResponse>> responder) {
+  private void submitWrites(
+      NodeProcess remote,
+      List<ShardWrite> writes,
+      BiConsumer<List<ShardWriteResponse>, ClockTime> responder) {
     Map<ShardId, ShardWriteResponse> responses = new HashMap<>();
     for (ShardWrite write : writes) {
       Consumer<ShardWriteResponse> collector =
@@ -155,17 +190,41 @@ final class SimulatedBulk implements WriteHost {
               responder.accept(
                   writes.stream()
                       .map(sent -> requireNonNull(responses.get(sent.shardId())))
-                      .toList());
+                      .toList(),
+                  remote.requestLeases.readClock());
             }
           };
-      SimulatedCopy copy = node.copies.get(write.shardId());
+      SimulatedCopy copy = remote.copies.get(write.shardId());
       SimulatedWriter writer = copy == null ? null : copy.requestWriter();
       if (writer == null) {
         collector.accept(new ShardWriteResponse.Retry(false));
       } else {
-        writer.primary.submitWrite(write, collector);
+        submitCheckedWrite(writer, write, collector);
       }
     }
+  }
+
+  private void submitCheckedWrite(
+      SimulatedWriter writer, ShardWrite write, Consumer<ShardWriteResponse> responder) {
+    boolean isLate =
+        isCallerFinished.getAsBoolean()
+            || (finalState != null
+                && finalState.cluster().getEpoch() == writer.primary.epoch
+                && finalState.findIndex(write.shardId().indexUuid()) != null);
+    if (isLate) {
+      world.countEvent("writes that arrive after their answer");
+    }
+    var isLoggedLate = new AtomicBoolean();
+    long earlierEnd = writer.getLoggedEnd();
+    writer.primary.submitWrite(
+        write,
+        response -> {
+          Invariant.ANSWERED_WRITES_ARE_FINAL.check(
+              !(isLoggedLate.get() && response instanceof ShardWriteResponse.Committed),
+              () -> "%s was logged after its client got an answer".formatted(write));
+          responder.accept(response);
+        });
+    isLoggedLate.set(isLate && writer.getLoggedEnd() > earlierEnd);
   }
 
   /** The transport delivers a request at most once, unlike the simulated network. */

@@ -4,13 +4,18 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.LeaseRenewal;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ForwardedWrite;
 import dev.convoy.protocol.write.ForwardedWrite.Request;
 import dev.convoy.protocol.write.ForwardedWrite.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a client's bulk on a node of any region, and hosts both ends of its {@link ForwardedWrite}.
@@ -20,6 +25,7 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
   private static final int MAX_PART_BYTES = 50;
 
   private static final long RESPONSE_TIMEOUT_NANOS = 20 * Scheduler.SECOND;
+  private static final long RENEWAL_TIMEOUT_NANOS = 5 * Scheduler.SECOND;
   private static final long POLL_INTERVAL_NANOS = 100 * Scheduler.MILLISECOND;
 
   private final NodeProcess node;
@@ -46,7 +52,35 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
   }
 
   @Override
-  public void sendToLeader(String address, Request request, Consumer<Response> callback) {
+  public RequestLeases getLeases() {
+    return node.requestLeases;
+  }
+
+  @Override
+  public Duration getResponseTimeout() {
+    return Duration.ofNanos(RESPONSE_TIMEOUT_NANOS);
+  }
+
+  @Override
+  public void sendRenewal(
+      String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback) {
+    Machine machine = world.getMachine(address);
+    var answer = new CompletableFuture<@Nullable ClockTime>();
+    var _ = answer.thenAccept(reading -> node.loop.schedule(0, () -> callback.accept(reading)));
+    node.loop.schedule(RENEWAL_TIMEOUT_NANOS, () -> answer.complete(null));
+    Consumer<NodeProcess> handler =
+        remote -> {
+          remote.receivedLeases.renewLease(
+              renewal.getLeaseId(), ClockTime.fromProto(renewal.getExpiry()));
+          ClockTime reading = remote.requestLeases.readClock();
+          world.network.send(machine.host, node.loop, () -> answer.complete(reading));
+        };
+    world.network.send(node.machine.host, machine.host, () -> machine.execute(handler));
+  }
+
+  @Override
+  public void sendToLeader(
+      String address, Request request, LeaseRenewal lease, Consumer<Response> callback) {
     Machine machine = world.getMachine(address);
     if (machine.getProcess() == null) {
       node.loop.schedule(
@@ -62,13 +96,26 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
         new Request(
             request.leaderUuid(), request.epoch(), BulkItem.copyWithoutResults(request.items()));
     String lineage = getState().cluster().getCatalog().getLineage();
-    Consumer<Response> responder =
-        response -> world.network.send(machine.host, node.loop, () -> callback.accept(response));
+    long leaseId = lease.getLeaseId();
     Consumer<NodeProcess> handler =
-        remote ->
-            remote.loop.schedule(
-                received.isEpochKnown(remote.getState()) ? 0 : POLL_INTERVAL_NANOS,
-                () -> new SimulatedForwarder(remote).answerRequest(received, lineage, responder));
+        remote -> {
+          remote.receivedLeases.addLease(leaseId, ClockTime.fromProto(lease.getExpiry()));
+          Consumer<Response> responder =
+              response -> {
+                remote.receivedLeases.removeLease(leaseId);
+                ClockTime reading = remote.requestLeases.readClock();
+                world.network.send(
+                    machine.host,
+                    node.loop,
+                    () -> {
+                      node.requestLeases.recordReading(address, reading);
+                      callback.accept(response);
+                    });
+              };
+          remote.loop.schedule(
+              received.isEpochKnown(remote.getState()) ? 0 : POLL_INTERVAL_NANOS,
+              () -> answerRequest(remote, received, leaseId, lineage, responder));
+        };
     world.network.send(
         node.machine.host, machine.host, SimulatedBulk.runOnce(() -> machine.execute(handler)));
   }
@@ -107,8 +154,14 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
     }
   }
 
-  private void answerRequest(Request request, String senderLineage, Consumer<Response> responder) {
-    ClusterInfo cluster = getState().cluster();
+  /** Runs on {@code remote}, which has received this forwarder's {@code request}. */
+  private void answerRequest(
+      NodeProcess remote,
+      Request request,
+      long leaseId,
+      String senderLineage,
+      Consumer<Response> responder) {
+    ClusterInfo cluster = remote.getState().cluster();
     try {
       request.admitItems(cluster);
       Invariant.SINGLE_WRITABLE_REGION.check(
@@ -118,7 +171,13 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
               "%s takes a write that a cluster of another lineage forwarded"
                   .formatted(cluster.getName()));
       world.countEvent("forwarded requests");
-      writeLocally(request.items(), responder);
+      new SimulatedBulk(
+              remote,
+              request.items(),
+              () -> remote.receivedLeases.getExpiry(leaseId),
+              () -> isFinished && getState().cluster().getEpoch() == request.epoch(),
+              token -> responder.accept(new ForwardedWrite.Answered(request.items(), token)))
+          .start();
     } catch (ConvoyException refusal) {
       responder.accept(new ForwardedWrite.Failed(refusal));
     }

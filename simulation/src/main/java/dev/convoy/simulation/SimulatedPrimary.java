@@ -33,6 +33,7 @@ final class SimulatedPrimary
   private static final int HISTORY_READ_BYTES = 100;
 
   final AcknowledgementQueue acknowledgements = new AcknowledgementQueue(this);
+  final long epoch;
 
   private final SimulatedCopy copy;
   private final SimulatedWriter writer;
@@ -47,9 +48,10 @@ final class SimulatedPrimary
     this.writer = writer;
     node = copy.node;
     world = node.world;
-    admission = new WriteAdmission(node.getState(), copy.shardId, writer.term, this);
-    retryDetector =
-        new RetryDetector(this, node.getState().cluster().getEpoch(), copy.retriedRequests);
+    admission =
+        new WriteAdmission(node.getState(), copy.shardId, writer.term, this, node.requestLeases);
+    epoch = node.getState().cluster().getEpoch();
+    retryDetector = new RetryDetector(this, epoch, copy.retriedRequests);
   }
 
   /** Handles a coordinator's write. */

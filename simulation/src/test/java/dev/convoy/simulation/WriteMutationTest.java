@@ -47,6 +47,16 @@ class WriteMutationTest extends MutationTestCase {
             "&& !lost.possiblyDelivered",
             ""),
         new Mutation(
+            "a primary logs a write whose lease has expired",
+            "write.WriteAdmission",
+            "leases.hasExpired(write.leaseExpiry())",
+            "false"),
+        new Mutation(
+            "a follower answers before the lease of a lost write has ended",
+            "write.ForwardedWrite",
+            "waitNanos > 0",
+            "false"),
+        new Mutation(
             "a create checks no generation of the window",
             "write.StreamGenerations",
             "return window;",

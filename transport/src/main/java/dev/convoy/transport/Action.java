@@ -22,6 +22,8 @@ public enum Action {
   SHARD_WRITE(12, Purpose.FORWARDING, false),
   RELAY(58, Purpose.FORWARDING, false),
   LEADER_WRITE(65, Purpose.FORWARDING, true),
+  /** Has another connection than the write that it renews, so that it waits behind none. */
+  LEASE_RENEWAL(66, Purpose.ADMINISTRATION, true),
   SHARD_ADMIN(13, Purpose.ADMINISTRATION, false),
   TAIL_FETCH(17, Purpose.FOLLOWING, true),
   FORK_FETCH(18, Purpose.FOLLOWING, true),

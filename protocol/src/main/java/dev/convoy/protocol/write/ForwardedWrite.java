@@ -10,12 +10,16 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.LeaseRenewal;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseRenewer;
+import dev.convoy.protocol.request.RequestLeases;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * and one part at a time, which keeps their order. Not thread-safe.
  *
  * <p>An item makes one hop and is never sent again once it may have arrived, because the leader
- * could not recognize the repetition.
+ * could not recognize the repetition. A part without an answer fails once its {@linkplain
+ * RequestLeases lease} has ended.
  */
 public final class ForwardedWrite {
   private static final int MAX_ITEMS_PER_PART = 10_000;
@@ -54,8 +59,20 @@ public final class ForwardedWrite {
 
     int drawRandomInt();
 
-    /** Delivers {@code request} at most once, and leaves its items unchanged. */
-    void sendToLeader(String address, Request request, Consumer<Response> callback);
+    RequestLeases getLeases();
+
+    /** Returns how long {@link #sendToLeader} waits for a response. */
+    Duration getResponseTimeout();
+
+    /**
+     * Delivers {@code request} at most once, and leaves its items unchanged. The clock reading in
+     * the answer goes to {@link #getLeases} first.
+     */
+    void sendToLeader(
+        String address, Request request, LeaseRenewal lease, Consumer<Response> callback);
+
+    /** See {@link LeaseRenewer.Sender}. */
+    void sendRenewal(String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback);
 
     /** Runs {@code items} in this cluster, without forwarding. */
     void writeLocally(List<BulkItem> items, Consumer<Response> callback);
@@ -157,14 +174,18 @@ public final class ForwardedWrite {
   }
 
   /**
-   * Call it for each new state. A dark leader answers nothing, so its replacement ends the wait.
+   * Call it for each new state, and about ten times a second. A dark leader answers nothing, so its
+   * replacement ends the wait.
    */
   public void checkProgress() {
     Attempt attempt = currentAttempt;
     if (attempt != null && attempt.request.epoch != host.getState().cluster().getEpoch()) {
       currentAttempt = null;
+      attempt.renewer.stop();
       host.scheduleTask(
           LAST_ANSWER_TIMEOUT, () -> attempt.handleResponse(new Lost("it was replaced", true)));
+    } else if (attempt != null) {
+      attempt.renewer.renewIfDue();
     }
   }
 
@@ -193,9 +214,14 @@ public final class ForwardedWrite {
   }
 
   private void sendRequest(Request request, List<String> addresses) {
-    var attempt = new Attempt(request, addresses.subList(1, addresses.size()));
+    var attempt =
+        new Attempt(request, addresses.getFirst(), addresses.subList(1, addresses.size()));
     currentAttempt = attempt;
-    host.sendToLeader(addresses.getFirst(), request, attempt::handleResponse);
+    host.sendToLeader(
+        addresses.getFirst(),
+        request,
+        attempt.describeLease(attempt.lease.getExpiry()),
+        attempt::handleResponse);
     checkProgress();
   }
 
@@ -235,10 +261,18 @@ public final class ForwardedWrite {
       }
       case Failed(ConvoyException error) when !error.isServerFailure() -> failItems(error, false);
       case Failed(ConvoyException error) ->
-          failItems(
-              createLeaderError(error.getReason()), !error.hasCode(ErrorCode.NO_WRITABLE_LEADER));
-      case Lost lost -> failItems(createLeaderError(lost.reason), lost.possiblyDelivered);
+          failItems(createLeaderError(error.getReason()), isOutcomeUnknown(response));
+      case Lost lost -> failItems(createLeaderError(lost.reason), isOutcomeUnknown(response));
     }
+  }
+
+  private static boolean isOutcomeUnknown(Response response) {
+    return switch (response) {
+      case Answered _ -> false;
+      case Failed(ConvoyException error) ->
+          error.isServerFailure() && !error.hasCode(ErrorCode.NO_WRITABLE_LEADER);
+      case Lost lost -> lost.possiblyDelivered;
+    };
   }
 
   /** Also binds the later items of an alias to the member that the leader chose for this part. */
@@ -314,12 +348,30 @@ public final class ForwardedWrite {
   /** One request to one address. Only its first response counts. */
   private final class Attempt {
     final Request request;
+    final RequestLeases.Lease lease;
+    final LeaseRenewer renewer;
+    private final long leaseId =
+        ((long) host.drawRandomInt() << Integer.SIZE) + host.drawRandomInt();
     private final List<String> otherAddresses;
     private boolean hasResponse;
 
-    Attempt(Request request, List<String> otherAddresses) {
+    Attempt(Request request, String address, List<String> otherAddresses) {
       this.request = request;
       this.otherAddresses = otherAddresses;
+      RequestLeases leases = host.getLeases();
+      lease =
+          leases.grantLease(
+              RequestLeases.Kind.LEADER_WRITE, address, 0, host.getResponseTimeout(), null);
+      renewer =
+          new LeaseRenewer(
+              leases,
+              address,
+              lease,
+              (expiry, callback) -> host.sendRenewal(address, describeLease(expiry), callback));
+    }
+
+    LeaseRenewal describeLease(ClockTime expiry) {
+      return LeaseRenewal.newBuilder().setLeaseId(leaseId).setExpiry(expiry.toProto()).build();
     }
 
     void handleResponse(Response response) {
@@ -328,8 +380,21 @@ public final class ForwardedWrite {
       }
       hasResponse = true;
       currentAttempt = null;
+      renewer.stop();
+      if (response instanceof Answered) {
+        lease.recordResponse();
+      }
       if (response instanceof Lost lost && !lost.possiblyDelivered && !otherAddresses.isEmpty()) {
         sendRequest(request, otherAddresses);
+      } else {
+        applyOnceFinal(response);
+      }
+    }
+
+    private void applyOnceFinal(Response response) {
+      long waitNanos = isOutcomeUnknown(response) ? lease.getRemainingNanos() : 0;
+      if (waitNanos > 0) {
+        host.scheduleTask(Duration.ofNanos(waitNanos), () -> applyOnceFinal(response));
       } else {
         applyResponse(response, ForwardedWrite.this::writeRefusedItemsLocally);
       }

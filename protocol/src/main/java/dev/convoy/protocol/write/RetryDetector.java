@@ -89,6 +89,7 @@ public final class RetryDetector {
         write.requestId(),
         retryFromSeqNo,
         write.checkRound(),
+        write.leaseExpiry(),
         write.items());
   }
 

@@ -4,7 +4,9 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
+import dev.convoy.protocol.request.ClockTime;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part of a bulk.
@@ -16,6 +18,8 @@ import java.util.List;
  *     if none): the primary searches its log from there for {@code requestId}.
  * @param checkRound the {@link RetryWindow#getCheckRound round} in which the coordinator checked
  *     the ids of the creates
+ * @param leaseExpiry the time on the primary's clock after which it refuses this attempt. Null for
+ *     a node's own work, and from releases up to 0.4.0. The writes of one request share it.
  */
 public record ShardWrite(
     ShardId shardId,
@@ -23,11 +27,16 @@ public record ShardWrite(
     RequestId requestId,
     long retryFromSeqNo,
     int checkRound,
+    @Nullable ClockTime leaseExpiry,
     List<WriteItem> items) {
   public static final long FIRST_ATTEMPT = -1;
 
   public ShardWrite(
       ShardId shardId, long term, RequestId requestId, long retryFromSeqNo, List<WriteItem> items) {
-    this(shardId, term, requestId, retryFromSeqNo, 0, items);
+    this(shardId, term, requestId, retryFromSeqNo, 0, null, items);
+  }
+
+  public ShardWrite withLeaseExpiry(ClockTime expiry) {
+    return new ShardWrite(shardId, term, requestId, retryFromSeqNo, checkRound, expiry, items);
   }
 }

@@ -4,11 +4,14 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.RequestLeases;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one {@link BulkWrite} needs from its node. No method blocks. The host runs the callbacks of
@@ -18,6 +21,13 @@ public interface WriteHost {
   ClusterState getState();
 
   long getNowNanos();
+
+  RequestLeases getLeases();
+
+  /** Returns the current lease expiry of a request that a follower has forwarded, or else null. */
+  default @Nullable ClockTime getCallerExpiry() {
+    return null;
+  }
 
   /** Returns whether waiting for this cluster to acknowledge a write is futile. */
   boolean isWriteLeaseLost();
@@ -29,7 +39,8 @@ public interface WriteHost {
 
   /**
    * Sends {@code writes} to their primaries on {@code node}. {@code callback} gets one response per
-   * write, at most once. A lost connection is reported as {@link ShardWriteResponse.Retry}.
+   * write, at most once. A lost connection is reported as {@link ShardWriteResponse.Retry}. The
+   * clock reading in the answer of another node goes to {@link #getLeases} first.
    */
   void sendWrites(
       NodeInfo node,

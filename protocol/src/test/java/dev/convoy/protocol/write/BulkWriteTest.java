@@ -23,6 +23,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.TimeRangeSet;
 import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.request.RequestLeases;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ class BulkWriteTest implements WriteHost {
   private BulkWrite bulk;
   private long nowNanos;
   private boolean isLeaseLost;
+  private final RequestLeases leases = new RequestLeases(1, () -> nowNanos);
 
   private record SentWrite(ShardWrite write, Consumer<List<ShardWriteResponse>> callback) {}
 
@@ -127,6 +129,23 @@ class BulkWriteTest implements WriteHost {
             item ->
                 item.getResult() instanceof WriteResult.Failure(ConvoyException error)
                     && error.getStatus() == 503);
+  }
+
+  @Test
+  void unansweredWriteFailsOnlyOnceItsPrimaryRefusesIt() throws IOException {
+    startBulk(createItem(INDEX, "orders", "a"));
+    ShardWrite write = sentWrites.getLast().write;
+    var admission = new WriteAdmission(getState(), write.shardId(), 1, new StoredEvents(), leases);
+    isLeaseLost = true;
+
+    advanceTime(Duration.ofSeconds(1));
+    advanceTime(Duration.ofSeconds(1));
+    assertThat(completions).isEmpty();
+    assertThat(admission.admitWrite(getState(), write)).isInstanceOf(WriteAdmission.Validate.class);
+
+    advanceTime(Duration.ofSeconds(2));
+    assertThat(completions).hasSize(1);
+    assertThat(admission.admitWrite(getState(), write)).isInstanceOf(WriteAdmission.Refuse.class);
   }
 
   @Test
@@ -416,6 +435,11 @@ class BulkWriteTest implements WriteHost {
   }
 
   @Override
+  public RequestLeases getLeases() {
+    return leases;
+  }
+
+  @Override
   public void sendWrites(
       NodeInfo node,
       List<ShardWrite> writes,
@@ -433,13 +457,13 @@ class BulkWriteTest implements WriteHost {
   private WriteAdmission.Validate admitWrite(long indexUuid) throws IOException {
     var shardId = new ShardId(indexUuid, 0);
     var write = new ShardWrite(shardId, 1, RequestId.INTERNAL, ShardWrite.FIRST_ATTEMPT, List.of());
-    var admission = new WriteAdmission(getState(), shardId, 1, new StoredEvents());
+    var admission = new WriteAdmission(getState(), shardId, 1, new StoredEvents(), leases);
     return (WriteAdmission.Validate) admission.admitWrite(getState(), write);
   }
 
   private boolean isLastWriteRefused() throws IOException {
     ShardWrite write = sentWrites.getLast().write;
-    var admission = new WriteAdmission(getState(), write.shardId(), 1, new StoredEvents());
+    var admission = new WriteAdmission(getState(), write.shardId(), 1, new StoredEvents(), leases);
     var validation = (WriteAdmission.Validate) admission.admitWrite(getState(), write);
     return RetryWindow.isClosedTo(validation.index(), write.items().getFirst());
   }
@@ -450,7 +474,7 @@ class BulkWriteTest implements WriteHost {
         createItem(CREATE, "events", "a").getWrite().toIdCheck(WriteItem.ANY_TIMESTAMP);
     var write =
         new ShardWrite(shardId, 1, new RequestId(1, 1), ShardWrite.FIRST_ATTEMPT, List.of(check));
-    var admission = new WriteAdmission(getState(), shardId, 1, new StoredEvents());
+    var admission = new WriteAdmission(getState(), shardId, 1, new StoredEvents(), leases);
     return ((WriteAdmission.Answer) admission.admitWrite(getState(), write)).results().getFirst();
   }
 

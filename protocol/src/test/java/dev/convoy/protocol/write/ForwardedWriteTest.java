@@ -13,9 +13,12 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.LeaseRenewal;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.ForwardedWrite.Answered;
 import dev.convoy.protocol.write.ForwardedWrite.Lost;
 import dev.convoy.protocol.write.ForwardedWrite.Request;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +48,9 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
   private final List<Runnable> tasks = new ArrayList<>();
   private final List<CheckpointToken> completions = new ArrayList<>();
   private final ForwardedWrite write = new ForwardedWrite(this, items, 1, TOKEN, completions::add);
+  private final List<Consumer<@Nullable ClockTime>> renewals = new ArrayList<>();
+  private long nowNanos;
+  private final RequestLeases leases = new RequestLeases(1, () -> nowNanos);
   private WriteResult writeResult = CREATED;
 
   private record SentRequest(String address, Request request, Consumer<Response> callback) {}
@@ -85,6 +92,18 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
     sentRequests.getLast().callback.accept(new Lost("connection reset", true));
 
     assertThat(sentRequests).hasSize(1);
+    assertAllItemsUnconfirmed();
+  }
+
+  @Test
+  void lostPartFailsOnlyOnceItsRenewedLeaseHasEnded() {
+    renewals.getLast().accept(new ClockTime(5, 0));
+
+    sentRequests.getLast().callback.accept(new Lost("connection reset", true));
+    assertThat(completions).isEmpty();
+
+    nowNanos += Duration.ofSeconds(2).toNanos();
+    tasks.removeFirst().run();
     assertAllItemsUnconfirmed();
   }
 
@@ -194,7 +213,24 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
   }
 
   @Override
-  public void sendToLeader(String address, Request request, Consumer<Response> callback) {
+  public RequestLeases getLeases() {
+    return leases;
+  }
+
+  @Override
+  public Duration getResponseTimeout() {
+    return Duration.ofMinutes(1);
+  }
+
+  @Override
+  public void sendRenewal(
+      String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback) {
+    renewals.add(callback);
+  }
+
+  @Override
+  public void sendToLeader(
+      String address, Request request, LeaseRenewal lease, Consumer<Response> callback) {
     sentRequests.add(new SentRequest(address, request, callback));
   }
 

@@ -11,6 +11,7 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.TimeRangeSet;
+import dev.convoy.protocol.request.RequestLeases;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
@@ -74,7 +75,9 @@ class WriteAdmissionTest {
             RequestId.INTERNAL,
             ShardWrite.FIRST_ATTEMPT,
             List.of(create.toIdCheck(timestampMillis)));
-    var admission = new WriteAdmission(state, SHARD_ID, 1, new StoredEvent(version));
+    var admission =
+        new WriteAdmission(
+            state, SHARD_ID, 1, new StoredEvent(version), new RequestLeases(1, () -> 0));
     return ((WriteAdmission.Answer) admission.admitWrite(state, write)).results().getFirst();
   }
 }

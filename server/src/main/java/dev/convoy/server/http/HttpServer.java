@@ -1,6 +1,7 @@
 package dev.convoy.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Sockets;
@@ -104,11 +105,15 @@ public final class HttpServer implements Closeable {
 
   /**
    * Stops accepting requests and waits until those in progress are answered. After {@code timeout}
-   * the remaining ones get 503.
+   * the remaining ones get 503, once their handlers can change no more data.
+   *
+   * @param leases those of the handlers' requests
    */
-  public void drain(Duration timeout) {
+  public void drain(Duration timeout, RequestLeases leases) {
+    leases.scheduleShutdown(timeout);
     var _ = listener.close().awaitUninterruptibly();
     closeConnections(HttpConnection.DRAIN_EVENT, timeout);
+    closeConnections(HttpConnection.DRAIN_EVENT, leases.getTimeUntilAllEnd().plusMillis(1));
     closeConnections(HttpConnection.ABORT_EVENT, ABORT_TIMEOUT);
   }
 

@@ -14,6 +14,7 @@ import dev.convoy.protocol.controller.leadership.Upgrades;
 import dev.convoy.protocol.controller.placement.FailureDetector;
 import dev.convoy.protocol.controller.raft.ControllerMembership;
 import dev.convoy.protocol.controller.raft.StopWitness;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.metadata.client.Async;
 import dev.convoy.server.metadata.client.ControllerDirectory;
@@ -60,6 +61,7 @@ final class ControllerNode implements Closeable {
   private final RaftSupervisor supervisor;
   private final FailureDetector detector;
   private final SuspensionDetector suspensions;
+  private final RequestLeases requestLeases;
   private volatile @Nullable LeaderSession session;
   private volatile Upgrades upgrades = new Upgrades(System.nanoTime());
   private volatile List<String> upgradeBlockers = List.of();
@@ -73,9 +75,11 @@ final class ControllerNode implements Closeable {
       ControllerDirectory controllers,
       Transport transport,
       SuspensionDetector suspensions,
+      RequestLeases requestLeases,
       NodeExecutors executors)
       throws IOException {
     this.suspensions = suspensions;
+    this.requestLeases = requestLeases;
     this.executors = executors;
     publisher = new StatePublisher(history, executors);
     timer = new Async(executors, "controller-timer");
@@ -250,6 +254,7 @@ final class ControllerNode implements Closeable {
                     history,
                     detector,
                     suspensions,
+                    requestLeases,
                     executors));
       }
     } else if (raft != null) {

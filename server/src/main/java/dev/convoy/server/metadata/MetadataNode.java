@@ -23,9 +23,11 @@ import dev.convoy.model.proto.ShardSurveyRequest;
 import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.ReadAdmission;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.metadata.client.Async;
+import dev.convoy.server.metadata.client.CommandLeases;
 import dev.convoy.server.metadata.client.ControllerDirectory;
 import dev.convoy.server.metadata.client.DeletionChecker;
 import dev.convoy.server.metadata.client.ImpairmentSampler;
@@ -45,6 +47,7 @@ import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +65,7 @@ public final class MetadataNode implements MetadataService, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataNode.class);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofDays(3650);
+  private static final Duration LEASE_RETRY_DELAY = Duration.ofMillis(1);
   private static final Duration BLOCKED_RETRY_DELAY = Duration.ofMillis(100);
 
   /** Covers a switchover, the wait after a boot, and the first lease of a new Raft leader. */
@@ -82,6 +86,9 @@ public final class MetadataNode implements MetadataService, Closeable {
   private final Heartbeats heartbeats;
   private final SuspensionDetector suspensions =
       new SuspensionDetector(System::currentTimeMillis, System::nanoTime);
+  private final RequestLeases requestLeases =
+      new RequestLeases(
+          new SecureRandom().nextLong(), System::nanoTime, suspensions::getResumedAtNanos);
   private final SearchCounts searchCounts = new SearchCounts();
   private final ControllerAdministration administration;
   private volatile @Nullable String registrationRefusal;
@@ -102,7 +109,13 @@ public final class MetadataNode implements MetadataService, Closeable {
     controller =
         controllers.getConfiguredNames().contains(config.nodeName())
             ? new ControllerNode(
-                config, diskClusterUuid, controllers, transport, suspensions, executors)
+                config,
+                diskClusterUuid,
+                controllers,
+                transport,
+                suspensions,
+                requestLeases,
+                executors)
             : null;
     client = new LeaderClient(transport, List.copyOf(controllers.getAddresses().values()));
     replica = new StateReplica(client, diskClusterUuid, controllers, executors);
@@ -296,6 +309,11 @@ public final class MetadataNode implements MetadataService, Closeable {
   }
 
   @Override
+  public RequestLeases getRequestLeases() {
+    return requestLeases;
+  }
+
+  @Override
   public boolean isWriteLeaseLost() {
     return heartbeats.getTracker().isWriteLeaseLost(getState().cluster(), System.nanoTime());
   }
@@ -477,32 +495,45 @@ public final class MetadataNode implements MetadataService, Closeable {
       Set<ErrorCode> retriedCodes,
       Consumer<ConvoyException> onBlocked) {
     request.setSenderCluster(replica.describeCluster());
-    var response = new CompletableFuture<byte[]>();
+    var response = new CompletableFuture<CommandResult>();
     sendAttempt(
-        request.setCommandId(UUID.randomUUID().toString()).build().toByteArray(),
+        new CommandLeases(
+            requestLeases, request.setCommandId(UUID.randomUUID().toString()).build()),
         System.nanoTime() + timeout.toNanos(),
         response,
         retriedCodes,
         onBlocked);
-    return response.thenApply(bytes -> MetadataCodec.parse(CommandResult.parser(), bytes));
+    return response;
   }
 
   private void sendAttempt(
-      byte[] request,
+      CommandLeases request,
       long deadlineNanos,
-      CompletableFuture<byte[]> response,
+      CompletableFuture<CommandResult> response,
       Set<ErrorCode> retriedCodes,
       Consumer<ConvoyException> onBlocked) {
     Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
     if (!remaining.isPositive()) {
-      response.completeExceptionally(createTimeoutError());
+      failCommand(request, response, createTimeoutError());
       return;
     }
     Runnable retry = () -> sendAttempt(request, deadlineNanos, response, retriedCodes, onBlocked);
     Async.addCallbacks(
-        client.request(Action.CONTROLLER_COMMAND, request, remaining),
-        response::complete,
+        client
+            .request(
+                Action.CONTROLLER_COMMAND,
+                address -> request.startAttempt(address, remaining),
+                remaining)
+            .thenApply(bytes -> MetadataCodec.parse(CommandResult.parser(), bytes)),
+        result -> {
+          if (request.acceptResult(result)) {
+            response.complete(result);
+          } else {
+            timer.schedule(LEASE_RETRY_DELAY, retry);
+          }
+        },
         failure -> {
+          request.recordFailure(failure);
           if (LeaderClient.isRetryable(failure)) {
             timer.schedule(LeaderClient.RETRY_DELAY, retry);
           } else if (failure instanceof ConvoyException error
@@ -511,9 +542,19 @@ public final class MetadataNode implements MetadataService, Closeable {
             onBlocked.accept(error);
             timer.schedule(BLOCKED_RETRY_DELAY, retry);
           } else {
-            response.completeExceptionally(failure);
+            failCommand(request, response, failure);
           }
         });
+  }
+
+  private void failCommand(
+      CommandLeases request, CompletableFuture<CommandResult> response, Throwable failure) {
+    Duration remaining = request.getRemainingTime();
+    if (remaining.isPositive()) {
+      timer.schedule(remaining, () -> failCommand(request, response, failure));
+    } else {
+      response.completeExceptionally(failure);
+    }
   }
 
   private CompletableFuture<CommandResult> waitForState(CommandResult result, Duration timeout) {

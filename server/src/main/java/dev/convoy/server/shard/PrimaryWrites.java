@@ -108,7 +108,13 @@ final class PrimaryWrites {
     this.view =
         new PrimaryView(
             copy.getIndex(), inheritedEnd, id -> context.terms.mayHoldId(copy.termCoverage, id));
-    this.admission = new WriteAdmission(context.metadata.getState(), copy.getShardId(), term, view);
+    this.admission =
+        new WriteAdmission(
+            context.metadata.getState(),
+            copy.getShardId(),
+            term,
+            view,
+            context.metadata.getRequestLeases());
     this.retryDetector = new RetryDetector(view, epoch, copy.retriedRequests);
     // Runs after the copy has published this object.
     context.loop.enqueue(() -> context.activationWaiters.onActivated(copy.getShardId()));

@@ -13,6 +13,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.CoordinatorState;
@@ -42,6 +43,7 @@ public final class DryRunWriter implements WriteHost {
   private final ClusterState state;
   private final Random random = new Random(1);
   private final CoordinatorState coordinator = new CoordinatorState("node-0", random);
+  private final RequestLeases leases = new RequestLeases(1, System::nanoTime);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long nextSeqNo;
 
@@ -102,6 +104,11 @@ public final class DryRunWriter implements WriteHost {
   }
 
   @Override
+  public RequestLeases getLeases() {
+    return leases;
+  }
+
+  @Override
   public boolean isWriteLeaseLost() {
     return false;
   }
@@ -126,8 +133,13 @@ public final class DryRunWriter implements WriteHost {
         ShardWriteCodec.decodeRequest(ShardWriteCodec.encodeRequest(writes)).stream()
             .map(this::acceptWrite)
             .toList();
-    byte[] payload = ShardWriteCodec.encodeResponses(responses);
-    tasks.add(() -> callback.accept(ShardWriteCodec.decodeResponses(payload)));
+    byte[] payload = ShardWriteCodec.encodeResponses(responses, leases.readClock());
+    tasks.add(
+        () ->
+            callback.accept(
+                ShardWriteCodec.decodeResponses(
+                    payload,
+                    reading -> leases.recordReading(node.getTransportAddress(), reading))));
   }
 
   @Override

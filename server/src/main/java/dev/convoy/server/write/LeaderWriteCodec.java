@@ -14,6 +14,8 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.model.proto.LeaderWriteResponse;
+import dev.convoy.model.proto.LeaseRenewal;
+import dev.convoy.protocol.request.ClockTime;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ForwardedWrite;
 import dev.convoy.protocol.write.TargetRequirement;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** The payloads of {@code LEADER_WRITE}. */
 public final class LeaderWriteCodec {
@@ -29,11 +32,15 @@ public final class LeaderWriteCodec {
 
   /** Every item must have passed the access check under {@code options}. */
   public static byte[] encodeRequest(
-      ClusterState state, ForwardedWrite.Request forwarded, WriteOptions options) {
+      ClusterState state,
+      ForwardedWrite.Request forwarded,
+      LeaseRenewal lease,
+      WriteOptions options) {
     LeaderWriteRequest.Builder request =
         LeaderWriteRequest.newBuilder()
             .setLeaderUuid(forwarded.leaderUuid())
             .setEpoch(forwarded.epoch())
+            .setLease(lease)
             .setTimeoutMillis(options.timeout().toMillis())
             .setRefresh(options.refresh());
     if (options.forwardedCredential() != null) {
@@ -115,9 +122,12 @@ public final class LeaderWriteCodec {
         !request.hasPatterns());
   }
 
-  public static byte[] encodeResponse(List<BulkItem> items, CheckpointToken token) {
+  public static byte[] encodeResponse(
+      List<BulkItem> items, CheckpointToken token, ClockTime clockReading) {
     LeaderWriteResponse.Builder response =
-        LeaderWriteResponse.newBuilder().setCheckpoint(token.toString());
+        LeaderWriteResponse.newBuilder()
+            .setCheckpoint(token.toString())
+            .setClock(clockReading.toProto());
     for (BulkItem item : items) {
       LeaderWriteResponse.Result.Builder result = LeaderWriteResponse.Result.newBuilder();
       if (item.isAliasMember()) {
@@ -150,9 +160,13 @@ public final class LeaderWriteCodec {
   }
 
   /** Leaves {@code sentItems} unchanged, because their client may already have an answer. */
-  public static ForwardedWrite.Answered decodeResponse(byte[] payload, List<BulkItem> sentItems) {
+  public static ForwardedWrite.Answered decodeResponse(
+      byte[] payload, List<BulkItem> sentItems, Consumer<ClockTime> onClockReading) {
     List<BulkItem> items = BulkItem.copyWithoutResults(sentItems);
     LeaderWriteResponse response = parseMessage(LeaderWriteResponse.parser(), payload);
+    if (response.hasClock()) {
+      onClockReading.accept(ClockTime.fromProto(response.getClock()));
+    }
     for (int i = 0; i < items.size(); i++) {
       LeaderWriteResponse.Result result = response.getResults(i);
       if (!result.getAliasMember().isEmpty()) {

@@ -6,6 +6,7 @@ import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RelayRequest;
 import dev.convoy.model.proto.RelayResponse;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.protocol.write.WriteDetours;
@@ -33,6 +34,7 @@ public final class RelayingSender implements PrimarySender, Closeable {
   private final PrimarySender directSender;
   private final Transport transport;
   private final Supplier<ClusterState> getState;
+  private final RequestLeases leases;
   private final MemoryBudget budget;
   private final WriteDetours detours;
   private final ScheduledExecutorService timer;
@@ -44,12 +46,14 @@ public final class RelayingSender implements PrimarySender, Closeable {
       PrimarySender directSender,
       Transport transport,
       Supplier<ClusterState> getState,
+      RequestLeases leases,
       MemoryBudget budget,
       NodeExecutors executors) {
     this.nodeName = nodeName;
     this.directSender = directSender;
     this.transport = transport;
     this.getState = getState;
+    this.leases = leases;
     this.budget = budget;
     detours = new WriteDetours(nodeName, new DetourHost());
     timer = executors.createScheduler("write-detours");
@@ -74,7 +78,11 @@ public final class RelayingSender implements PrimarySender, Closeable {
         relay == null
             ? directSender.send(node, writes, timeout)
             : sendThrough(relay, node, ShardWriteCodec.encodeRequest(writes), timeout)
-                .thenApply(ShardWriteCodec::decodeResponses),
+                .thenApply(
+                    answer ->
+                        ShardWriteCodec.decodeResponses(
+                            answer,
+                            reading -> leases.recordReading(node.getTransportAddress(), reading))),
         responses -> {
           request.finish(true);
           result.complete(responses);

@@ -12,6 +12,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.WriteResult.Success;
+import dev.convoy.protocol.request.ClockTime;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * request  = version, header length, header, sources
- * header   = count, (shard, term, request id, retry position, [check round, is shared], [count, item*])*
+ * header   = count, (shard, term, request id, retry position, [check round, is shared], [count, item*])*, [lease expiry]
  * item     = type and flags, [id], [if_seq_no, if_primary_term], [checked timestamp], [external version], [dynamic templates], source length
- * response = version, count, (COMMITTED* [branch] end count result* | RETRY possiblyLogged | FAILED error)*
+ * response = version, count, (COMMITTED* [branch] end count result* | RETRY possiblyLogged | FAILED error)*, [clock reading]
  * result   = SUCCESSOR | FAILURE error | REPETITION | outcome epoch term (end - seqNo) version
  * </pre>
  *
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * the previous success with the next sequence number, which is the usual result. A repetition
  * equals the preceding failure. A branch is omitted if it equals the previous one, and the epoch
  * and term of a result are sent as their XOR with it. Branches and timestamps occur only from the
- * feature level {@code BRANCHES} on.
+ * feature level {@code BRANCHES} on. Releases up to 0.4.0 neither send nor read the lease expiry
+ * and the clock reading.
  */
 final class ShardWriteCodec {
   private static final int VERSION = 2;
@@ -100,6 +103,10 @@ final class ShardWriteCodec {
         sourceBytes += item.sourceLength();
       }
     }
+    ClockTime leaseExpiry = writes.isEmpty() ? null : writes.getFirst().leaseExpiry();
+    if (leaseExpiry != null) {
+      writeTime(header, leaseExpiry);
+    }
     // The size is exact, so the backing array is the payload and the sources are copied once.
     var output = new ByteWriter(1 + Long.BYTES + header.length() + sourceBytes);
     output.writeByte(isExtended ? EXTENDED_VERSION : VERSION);
@@ -138,12 +145,16 @@ final class ShardWriteCodec {
       } else {
         items = readItems(header, sources);
       }
-      writes.add(new ShardWrite(shardId, term, requestId, retryFromSeqNo, checkRound, items));
+      writes.add(new ShardWrite(shardId, term, requestId, retryFromSeqNo, checkRound, null, items));
+    }
+    if (header.remaining() > 0) {
+      ClockTime leaseExpiry = readTime(header);
+      writes.replaceAll(write -> write.withLeaseExpiry(leaseExpiry));
     }
     return writes;
   }
 
-  static byte[] encodeResponses(List<ShardWriteResponse> responses) {
+  static byte[] encodeResponses(List<ShardWriteResponse> responses, ClockTime clockReading) {
     var output = new ByteWriter(responses.size() * TYPICAL_WRITE_BYTES);
     output.writeByte(VERSION);
     output.writeVarLong(responses.size());
@@ -173,10 +184,12 @@ final class ShardWriteCodec {
         }
       }
     }
+    writeTime(output, clockReading);
     return output.toByteArray();
   }
 
-  static List<ShardWriteResponse> decodeResponses(byte[] payload) {
+  static List<ShardWriteResponse> decodeResponses(
+      byte[] payload, Consumer<ClockTime> onClockReading) {
     var input = new ByteReader(payload);
     var _ = readVersion(input, VERSION);
     int count = input.readCount();
@@ -196,7 +209,19 @@ final class ShardWriteCodec {
             default -> throw new CorruptDataException("unknown shard response kind " + kind);
           });
     }
+    if (input.remaining() > 0) {
+      onClockReading.accept(readTime(input));
+    }
     return responses;
+  }
+
+  private static void writeTime(ByteWriter output, ClockTime time) {
+    output.writeLong(time.clockId());
+    output.writeLong(time.nanos());
+  }
+
+  private static ClockTime readTime(ByteReader input) {
+    return new ClockTime(input.readLong(), input.readLong());
   }
 
   private static int readVersion(ByteReader input, int maxVersion) {

@@ -15,6 +15,8 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.CoordinatorState;
@@ -52,6 +54,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs writes in this cluster: creates missing targets, and hosts a {@link BulkWrite} per request.
@@ -128,9 +132,21 @@ public final class WriteCoordinator implements Closeable {
    */
   public CompletableFuture<CheckpointToken> write(
       List<BulkItem> items, WriteOptions options, Executor executor, boolean wasLeader) {
+    return write(items, options, executor, wasLeader, () -> null);
+  }
+
+  /** Runs a forwarded request. See {@link WriteHost#getCallerExpiry}. */
+  public CompletableFuture<CheckpointToken> write(
+      List<BulkItem> items,
+      WriteOptions options,
+      Executor executor,
+      boolean wasLeader,
+      Supplier<@Nullable ClockTime> callerExpiry) {
     Map<String, Preparation> preparations =
         new TargetResolution(metadata.getState(), options).listPreparations(items);
-    var write = new RunningWrite(items, options, executor, wasLeader, prepareTargets(preparations));
+    var write =
+        new RunningWrite(
+            items, options, executor, wasLeader, callerExpiry, prepareTargets(preparations));
     requestCount.increment();
     runningWrites.add(write);
     progressChecks.start();
@@ -203,6 +219,7 @@ public final class WriteCoordinator implements Closeable {
     private final List<BulkItem> items;
     private final WriteOptions options;
     private final boolean wasLeader;
+    private final Supplier<@Nullable ClockTime> callerExpiry;
     private final BulkWrite bulk;
     private final long startDeadlineNanos;
     private final AtomicBoolean isCheckQueued = new AtomicBoolean();
@@ -213,10 +230,12 @@ public final class WriteCoordinator implements Closeable {
         WriteOptions options,
         Executor executor,
         boolean wasLeader,
+        Supplier<@Nullable ClockTime> callerExpiry,
         Map<String, CompletableFuture<?>> preconditions) {
       this.items = items;
       this.options = options;
       this.wasLeader = wasLeader;
+      this.callerExpiry = callerExpiry;
       this.tasks = new RequestTasks(executor, completion);
       this.preconditions = preconditions;
       var request = new BulkWrite.Request(items, options, options.timeout(), maxStepBytes);
@@ -232,6 +251,16 @@ public final class WriteCoordinator implements Closeable {
     @Override
     public long getNowNanos() {
       return System.nanoTime();
+    }
+
+    @Override
+    public RequestLeases getLeases() {
+      return metadata.getRequestLeases();
+    }
+
+    @Override
+    public @Nullable ClockTime getCallerExpiry() {
+      return callerExpiry.get();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.convoy.server.write;
 
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.transport.Action;
@@ -19,6 +20,7 @@ public final class WriteForwarder implements PrimarySender {
   private final String nodeName;
   private final Transport transport;
   private final Function<List<ShardWrite>, CompletableFuture<List<ShardWriteResponse>>> localWriter;
+  private final RequestLeases leases;
   private final MemoryBudget budget;
 
   /** Registers the request handler. {@code budget} holds the writes that other nodes forward. */
@@ -26,10 +28,12 @@ public final class WriteForwarder implements PrimarySender {
       String nodeName,
       Transport transport,
       Function<List<ShardWrite>, CompletableFuture<List<ShardWriteResponse>>> localWriter,
+      RequestLeases leases,
       MemoryBudget budget) {
     this.nodeName = nodeName;
     this.transport = transport;
     this.localWriter = localWriter;
+    this.leases = leases;
     this.budget = budget;
     transport.registerRequestHandler(Action.SHARD_WRITE, (_, payload) -> handleRequest(payload));
   }
@@ -49,7 +53,10 @@ public final class WriteForwarder implements PrimarySender {
     byte[] payload = ShardWriteCodec.encodeRequest(writes);
     return transport
         .request(node.getTransportAddress(), Action.SHARD_WRITE, payload, timeout)
-        .thenApply(ShardWriteCodec::decodeResponses);
+        .thenApply(
+            answer ->
+                ShardWriteCodec.decodeResponses(
+                    answer, reading -> leases.recordReading(node.getTransportAddress(), reading)));
   }
 
   /** A node that stops closes its workers before its transport. A rejected task logged nothing. */
@@ -68,7 +75,7 @@ public final class WriteForwarder implements PrimarySender {
     return CompletableFuture.completedFuture(payload)
         .thenApply(ShardWriteCodec::decodeRequest)
         .thenCompose(this::writeLocally)
-        .thenApply(ShardWriteCodec::encodeResponses)
+        .thenApply(responses -> ShardWriteCodec.encodeResponses(responses, leases.readClock()))
         .whenComplete((_, _) -> budget.release(reservedBytes));
   }
 }

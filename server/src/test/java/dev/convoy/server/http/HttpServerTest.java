@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.convoy.model.Json;
 import dev.convoy.model.MemoryAccount;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.server.Mutations;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.TestRuntime;
@@ -404,7 +405,9 @@ class HttpServerTest {
       deferred.take().complete(RestResponse.ofAcknowledgement());
       try (Socket busy = sendRequest(formatRequest("POST /_deferred", ""))) {
         CompletableFuture<RestResponse> response = deferred.take();
-        Thread drainer = Thread.startVirtualThread(() -> server.drain(Duration.ofMinutes(1)));
+        Thread drainer =
+            Thread.startVirtualThread(
+                () -> server.drain(Duration.ofMinutes(1), new RequestLeases(1, System::nanoTime)));
         assertThat(readUntilClosed(idle)).startsWith("HTTP/1.1 200");
         response.complete(RestResponse.ofAcknowledgement());
         assertThat(readUntilClosed(busy)).startsWith("HTTP/1.1 200");
@@ -417,7 +420,7 @@ class HttpServerTest {
   void answers503ToARequestThatOutlastsTheDrainTimeout() throws Exception {
     try (Socket busy = sendRequest(formatRequest("POST /_deferred", ""))) {
       CompletableFuture<RestResponse> response = deferred.take();
-      server.drain(Duration.ofMillis(10));
+      server.drain(Duration.ofMillis(10), new RequestLeases(1, System::nanoTime));
       server.close();
       assertThat(readUntilClosed(busy))
           .startsWith("HTTP/1.1 503")

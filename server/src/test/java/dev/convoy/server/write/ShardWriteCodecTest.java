@@ -12,9 +12,11 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.WriteResult.Outcome;
 import dev.convoy.model.WriteResult.Success;
+import dev.convoy.protocol.request.ClockTime;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.Mutations;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ShardWriteCodecTest {
+  private static final ClockTime TIME = new ClockTime(-7, -9);
   private static final byte[] BODY = "..{\"a\":1}{}".getBytes(UTF_8);
   private static final List<ShardWrite> WRITES =
       List.of(
@@ -64,7 +67,8 @@ class ShardWriteCodecTest {
 
   @Test
   void onlyARequestWithACheckRoundHasVersion3() {
-    var write = new ShardWrite(new ShardId(6, 0), 1, new RequestId(4, 5), 900, 300, List.of());
+    var write =
+        new ShardWrite(new ShardId(6, 0), 1, new RequestId(4, 5), 900, 300, null, List.of());
     byte[] payload = ShardWriteCodec.encodeRequest(List.of(write));
 
     assertThat(ShardWriteCodec.decodeRequest(payload)).containsExactly(write);
@@ -106,9 +110,25 @@ class ShardWriteCodecTest {
 
   @Test
   void decodesItsOwnResponses() {
-    assertThat(ShardWriteCodec.decodeResponses(ShardWriteCodec.encodeResponses(RESPONSES)))
+    List<ClockTime> readings = new ArrayList<>();
+    byte[] payload = ShardWriteCodec.encodeResponses(RESPONSES, TIME);
+
+    assertThat(ShardWriteCodec.decodeResponses(payload, readings::add))
         .usingRecursiveComparison()
         .isEqualTo(RESPONSES);
+    assertThat(readings).containsExactly(TIME);
+  }
+
+  @Test
+  void leaseExpiryReachesEveryWriteWithoutANewVersion() {
+    byte[] payload =
+        ShardWriteCodec.encodeRequest(
+            WRITES.stream().map(write -> write.withLeaseExpiry(TIME)).toList());
+
+    assertThat(ShardWriteCodec.decodeRequest(payload))
+        .map(ShardWrite::leaseExpiry)
+        .containsOnly(TIME);
+    assertThat(payload[0]).isEqualTo((byte) 2);
   }
 
   @Test
@@ -117,7 +137,8 @@ class ShardWriteCodecTest {
         .isPositive();
     assertThat(
             countRefusals(
-                ShardWriteCodec.encodeResponses(RESPONSES), ShardWriteCodec::decodeResponses))
+                ShardWriteCodec.encodeResponses(RESPONSES, TIME),
+                payload -> ShardWriteCodec.decodeResponses(payload, _ -> {})))
         .isPositive();
   }
 

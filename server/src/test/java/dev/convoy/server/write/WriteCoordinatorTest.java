@@ -1,6 +1,7 @@
 package dev.convoy.server.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.CheckpointToken;
@@ -100,7 +101,8 @@ class WriteCoordinatorTest {
     assertThat(retry.getWrite())
         .isEqualTo(
             new ShardWrite(
-                STREAM_SHARD, 2, silent.getWrite().requestId(), 7, silent.getWrite().items()));
+                    STREAM_SHARD, 2, silent.getWrite().requestId(), 7, silent.getWrite().items())
+                .withLeaseExpiry(requireNonNull(retry.getWrite().leaseExpiry())));
     silent.answer(new ShardWriteResponse.Failed(ConvoyException.overloaded("late")));
     assertThat(completion).isNotDone();
     retry.commit(8);

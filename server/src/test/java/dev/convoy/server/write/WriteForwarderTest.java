@@ -6,6 +6,7 @@ import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.http.RestErrors;
@@ -38,7 +39,12 @@ class WriteForwarderTest {
   @ValueSource(strings = {"local", "remote"})
   void writeThatNoWorkerAcceptsIsRetried(String primary) {
     var forwarder =
-        new WriteForwarder("local", transport, _ -> rejectTask(), new MemoryBudget("writes", 1000));
+        new WriteForwarder(
+            "local",
+            transport,
+            _ -> rejectTask(),
+            new RequestLeases(1, System::nanoTime),
+            new MemoryBudget("writes", 1000));
     NodeInfo node =
         NodeInfo.newBuilder()
             .setName(primary)

@@ -6,17 +6,25 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.LeaderWriteRequest;
+import dev.convoy.model.proto.LeaseRenewal;
+import dev.convoy.model.proto.MonotonicTime;
 import dev.convoy.protocol.controller.catalog.Revocations;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.ReceivedLeases;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ForwardedWrite;
 import dev.convoy.protocol.write.ForwardedWrite.Response;
 import dev.convoy.protocol.write.TargetResolution;
 import dev.convoy.protocol.write.WriteAccess;
 import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.metadata.client.Async;
 import dev.convoy.server.metadata.client.CatalogBarrier;
+import dev.convoy.server.metadata.client.MetadataCodec;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.runtime.OnDemandTimer;
 import dev.convoy.server.write.LeaderWriteCodec;
 import dev.convoy.server.write.RequestTasks;
 import dev.convoy.server.write.WriteCoordinator;
@@ -31,11 +39,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a client's writes, and hosts a {@link ForwardedWrite} for those that belong to the leader
@@ -49,12 +59,17 @@ public final class LeaderForwarder {
   private static final Duration STATE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(20);
 
+  private static final Duration PROGRESS_CHECK_INTERVAL = Duration.ofMillis(100);
+
   private final WriteCoordinator coordinator;
   private final MetadataService metadata;
   private final Transport transport;
   private final Function<CheckpointToken, CompletableFuture<?>> refresher;
   private final MemoryBudget budget;
   private final NodeExecutors executors;
+  private final RequestLeases leases;
+  private final ReceivedLeases receivedLeases = new ReceivedLeases();
+  private final OnDemandTimer progressChecks;
   private final LongAdder forwardedCount = new LongAdder();
 
   private final Set<RunningForward> runningForwards = ConcurrentHashMap.newKeySet();
@@ -73,7 +88,16 @@ public final class LeaderForwarder {
     this.refresher = refresher;
     this.budget = budget;
     this.executors = executors;
-    metadata.addListener((_, _) -> runningForwards.forEach(RunningForward::requestProgressCheck));
+    leases = metadata.getRequestLeases();
+    Runnable checkProgress = () -> runningForwards.forEach(RunningForward::requestProgressCheck);
+    progressChecks =
+        new OnDemandTimer(
+            executors.createScheduler("leader-forwarder"),
+            PROGRESS_CHECK_INTERVAL,
+            checkProgress,
+            () -> !runningForwards.isEmpty());
+    metadata.addListener((_, _) -> checkProgress.run());
+    transport.registerRequestHandler(Action.LEASE_RENEWAL, (_, payload) -> handleRenewal(payload));
     transport.registerRequestHandler(Action.LEADER_WRITE, (_, payload) -> handleRequest(payload));
   }
 
@@ -198,6 +222,7 @@ public final class LeaderForwarder {
     forwardedCount.add(forwarded.size());
     var forward = new RunningForward(forwarded, options, localToken);
     runningForwards.add(forward);
+    progressChecks.start();
     forward.tasks.runSerialized(forward.write::start);
     return forward.completion.whenComplete((_, _) -> runningForwards.remove(forward));
   }
@@ -213,10 +238,28 @@ public final class LeaderForwarder {
                     request ->
                         runWithReservation(
                             (long) request.getItemsCount() * WriteEndpoints.ITEM_OVERHEAD_BYTES,
-                            () -> writeForwarded(request))));
+                            () -> writeUnderLease(request))));
   }
 
-  private CompletableFuture<byte[]> writeForwarded(LeaderWriteRequest request) {
+  private CompletableFuture<byte[]> handleRenewal(byte[] payload) {
+    LeaseRenewal renewal = MetadataCodec.parse(LeaseRenewal.parser(), payload);
+    receivedLeases.renewLease(renewal.getLeaseId(), ClockTime.fromProto(renewal.getExpiry()));
+    return CompletableFuture.completedFuture(leases.readClock().toProto().toByteArray());
+  }
+
+  private CompletableFuture<byte[]> writeUnderLease(LeaderWriteRequest request) {
+    if (!request.hasLease()) {
+      return writeForwarded(request, () -> null);
+    }
+    long leaseId = request.getLease().getLeaseId();
+    receivedLeases.addLease(leaseId, ClockTime.fromProto(request.getLease().getExpiry()));
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(_ -> writeForwarded(request, () -> receivedLeases.getExpiry(leaseId)))
+        .whenComplete((_, _) -> receivedLeases.removeLease(leaseId));
+  }
+
+  private CompletableFuture<byte[]> writeForwarded(
+      LeaderWriteRequest request, Supplier<@Nullable ClockTime> leaseExpiry) {
     ForwardedWrite.Request forwarded = LeaderWriteCodec.decodeRequest(request);
     List<BulkItem> items = forwarded.items();
     WriteOptions options = LeaderWriteCodec.decodeOptions(request);
@@ -234,11 +277,16 @@ public final class LeaderForwarder {
                 }
               }
               return coordinator.write(
-                  items, options, executors.requestWorkers, Leadership.isLeader(state.cluster()));
+                  items,
+                  options,
+                  executors.requestWorkers,
+                  Leadership.isLeader(state.cluster()),
+                  leaseExpiry);
             })
         .thenCompose(token -> refreshIfRequested(items, token, options, executors.requestWorkers))
         .thenApplyAsync(
-            token -> LeaderWriteCodec.encodeResponse(items, token), executors.requestWorkers);
+            token -> LeaderWriteCodec.encodeResponse(items, token, leases.readClock()),
+            executors.requestWorkers);
   }
 
   private <T> CompletableFuture<T> runWithReservation(
@@ -273,6 +321,7 @@ public final class LeaderForwarder {
     final RequestTasks tasks = new RequestTasks(executors.requestWorkers, completion);
     final ForwardedWrite write;
     private final WriteOptions options;
+    private final AtomicBoolean isCheckQueued = new AtomicBoolean();
 
     RunningForward(List<BulkItem> items, WriteOptions options, CheckpointToken localToken) {
       this.options = options;
@@ -292,15 +341,42 @@ public final class LeaderForwarder {
     }
 
     @Override
+    public RequestLeases getLeases() {
+      return leases;
+    }
+
+    @Override
+    public Duration getResponseTimeout() {
+      return options.timeout().plus(RESPONSE_ALLOWANCE);
+    }
+
+    @Override
+    public void sendRenewal(
+        String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback) {
+      Async.addCallbacks(
+          transport
+              .request(address, Action.LEASE_RENEWAL, renewal.toByteArray(), getResponseTimeout())
+              .thenApply(bytes -> MetadataCodec.parse(MonotonicTime.parser(), bytes)),
+          reading -> tasks.submitTask(() -> callback.accept(ClockTime.fromProto(reading))),
+          _ -> tasks.submitTask(() -> callback.accept(null)));
+    }
+
+    @Override
     public void sendToLeader(
-        String address, ForwardedWrite.Request request, Consumer<Response> callback) {
-      byte[] payload = LeaderWriteCodec.encodeRequest(getState(), request, options);
+        String address,
+        ForwardedWrite.Request request,
+        LeaseRenewal lease,
+        Consumer<Response> callback) {
+      byte[] payload = LeaderWriteCodec.encodeRequest(getState(), request, lease, options);
       deliverResponse(
           transport
-              .request(
-                  address, Action.LEADER_WRITE, payload, options.timeout().plus(RESPONSE_ALLOWANCE))
+              .request(address, Action.LEADER_WRITE, payload, getResponseTimeout())
               .thenApplyAsync(
-                  bytes -> LeaderWriteCodec.decodeResponse(bytes, request.items()),
+                  bytes ->
+                      LeaderWriteCodec.decodeResponse(
+                          bytes,
+                          request.items(),
+                          reading -> leases.recordReading(address, reading)),
                   executors.requestWorkers),
           callback);
     }
@@ -320,7 +396,13 @@ public final class LeaderForwarder {
     }
 
     void requestProgressCheck() {
-      tasks.submitTask(write::checkProgress);
+      if (isCheckQueued.compareAndSet(false, true)) {
+        tasks.submitTask(
+            () -> {
+              isCheckQueued.set(false);
+              write.checkProgress();
+            });
+      }
     }
 
     private void deliverResponse(CompletableFuture<Response> outcome, Consumer<Response> callback) {

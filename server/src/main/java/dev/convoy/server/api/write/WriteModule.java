@@ -38,13 +38,19 @@ public final class WriteModule implements Closeable {
       HeapBudgets budgets,
       NodeExecutors executors) {
     var directSender =
-        new WriteForwarder(nodeName, transport, shards::write, budgets.forwardedWrites);
+        new WriteForwarder(
+            nodeName,
+            transport,
+            shards::write,
+            metadata.getRequestLeases(),
+            budgets.forwardedWrites);
     sender =
         new RelayingSender(
             nodeName,
             directSender,
             transport,
             metadata::getState,
+            metadata.getRequestLeases(),
             budgets.forwardedWrites,
             executors);
     preparingSender =

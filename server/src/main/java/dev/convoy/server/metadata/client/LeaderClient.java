@@ -50,7 +50,15 @@ public final class LeaderClient {
 
   /** Makes one attempt. It fails early if another address turns out to be the leader. */
   public CompletableFuture<byte[]> request(Action action, byte[] payload, Duration timeout) {
-    return sendAttempt(address -> transport.request(address, action, payload, timeout), List.of());
+    return request(action, _ -> payload, timeout);
+  }
+
+  /** As {@link #request}, with a payload that depends on the receiver's address. */
+  public CompletableFuture<byte[]> request(
+      Action action, Function<String, byte[]> encodePayload, Duration timeout) {
+    return sendAttempt(
+        address -> transport.request(address, action, encodePayload.apply(address), timeout),
+        List.of());
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.convoy.protocol.failover.NodeLeaseTracker;
 import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.request.RequestLeases;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,9 @@ public interface MetadataService {
   default long getResumedAtNanos() {
     return CopyStatus.NEVER;
   }
+
+  /** Returns the leases of all requests that this node sends and receives. */
+  RequestLeases getRequestLeases();
 
   /** Returns what reads on this node may claim now. */
   ReadAdmission createReadAdmission();

@@ -1,6 +1,7 @@
 package dev.convoy.server.metadata.leader;
 
 import dev.convoy.protocol.controller.placement.FailureDetector;
+import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.server.metadata.client.ControllerDirectory;
 import dev.convoy.server.metadata.client.SuspensionDetector;
 import dev.convoy.server.metadata.raft.RaftMember;
@@ -18,4 +19,5 @@ public record LeaderContext(
     StateHistory history,
     FailureDetector detector,
     SuspensionDetector suspensions,
+    RequestLeases requestLeases,
     NodeExecutors executors) {}

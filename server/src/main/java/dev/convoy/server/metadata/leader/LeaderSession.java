@@ -18,6 +18,7 @@ import dev.convoy.protocol.failover.DeletionBarrier;
 import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.LeadershipConfirmation;
 import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.request.ClockTime;
 import dev.convoy.server.metadata.client.Async;
 import java.io.Closeable;
 import java.util.OptionalLong;
@@ -66,6 +67,9 @@ public final class LeaderSession implements Closeable {
   }
 
   public CompletableFuture<CommandResult> execute(CommandRequest request) {
+    if (hasExpired(request)) {
+      return CompletableFuture.completedFuture(createLeaseRefusal());
+    }
     CompletableFuture<CommandResult> outcome = runRequest(request);
     if (!request.hasPromotion()
         && !request.getIsBarrier()
@@ -82,6 +86,17 @@ public final class LeaderSession implements Closeable {
                         .thenCompose(_ -> outcome)
                     : outcome)
         .thenCompose(result -> waitUntilApplied(result.getVersion()).thenApply(_ -> result));
+  }
+
+  private boolean hasExpired(CommandRequest request) {
+    return request.hasLeaseExpiry()
+        && context.requestLeases().hasExpired(ClockTime.fromProto(request.getLeaseExpiry()));
+  }
+
+  private CommandResult createLeaseRefusal() {
+    return CommandResult.newBuilder()
+        .setLeaseRefusedAt(context.requestLeases().readClock().toProto())
+        .build();
   }
 
   private CompletableFuture<?> waitUntilApplied(long version) {
@@ -135,6 +150,10 @@ public final class LeaderSession implements Closeable {
     Command command = request.getCommand();
     return loop.submit(
             controller -> {
+              // The loop orders the commands, and this one may have waited since its arrival.
+              if (hasExpired(request)) {
+                return createLeaseRefusal();
+              }
               controller.setLeaseHeld(holdsLease(controller));
               catalogLeases.checkCommand(command, System.nanoTime());
               CommandResult result =

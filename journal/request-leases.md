@@ -1,0 +1,59 @@
+# Request leases
+
+## Problem
+
+A request between nodes could run long after its sender had answered the client with 503. It waited in a paused node's socket, in TCP's retransmission queue or in a worker's queue,
+and then replaced later writes ([shipper-7](bugs/shipper-7-late-write-replaces-later-one.md)) or deleted a later stream ([shipper-8](bugs/shipper-8-late-deletion-deletes-new-stream.md)).
+Clocks are not synchronized, the steady write path must gain no round trip, and a takeover must not wait.
+
+## Choice
+
+Shard writes, forwarded writes and users' commands carry an expiry on the **receiver's** monotonic clock (`RequestLeases`). The receiver tests it where it orders the change:
+under the primary's writer lock, or in the controller's loop. A sender with an unanswered attempt reports a failure only after that expiry. A success never waits,
+because the term, the `RetryDetector` or the command's receipt fences the earlier attempts. After a deletion of the index or a new epoch, a coordinator does not wait either.
+
+The sender adds the time since the receiver's last clock reading to that reading. The reading's delay only makes the expiry earlier. It waits 5% longer than the reading's age and the lease,
+which is the tolerance of all leases for clock rates. A clock's id changes at a boot and after a suspension, which ends all its leases.
+
+| Request | Lease | On expiry | Clock reading |
+|---|---|---|---|
+| Shard write, also relayed | 3 s, and never beyond the lease of a forwarded write | Refused and repeated, and then exempt from 429 | In every response |
+| Forwarded write | 1 s, renewed every 250 ms, plus its age at the last answered renewal | The leader sends no attempt until a renewal | In every response and renewal |
+| Command | 5 s | Refused and repeated | In the refusal |
+
+A lease grows by twice the slowest response of the last 10 s. If that is more, a shard write's grows by the time to send the unanswered bytes at 4 MiB/s. No lease exceeds the sender's timeout.
+A stopping node ends its leases with its 5 s for requests in progress, and sends its 503s after that.
+
+## Rejected, by reasoning
+
+| Option | Why not |
+|---|---|
+| The whole `timeout` as the deadline | Nothing is ever sent twice, but a follower's 503 would take 75 s instead of 5 s, a cut-off node's 60 s, and a stop as long |
+| The receiver asks whether the sender still waits | It needs a connection in the other direction, which a relayed write lacks. The answer ages in the queue too, so it needs the same lease |
+| Repeating a forwarded write instead of renewing it | The leader could not recognize the items that it has logged, and a takeover there outlasts a short lease |
+| A UUID in `delete_stream` | It covers one command, and not templates, policies, aliases or keys |
+| A fence per client or document | A retry can come through any node of any region, and carries no identity |
+| Shortening the expiry by 5% of the reading's age | A follower that writes every 20 s would pay a round trip between regions for each write |
+
+## Costs
+
+- A shard write has 16 more bytes in each direction.
+- Without a reading from the last two minutes, or after the receiver's restart, a shard write or command is refused once and sent again. A forwarded write waits for two renewals instead.
+- A sudden delay beyond the lease costs one more transmission.
+- If a node of the leader dies, the follower's 503 for the writes in flight comes up to about 1 s later than the reset of the connection, or more after slow responses. The limit for a coordinator that loses its write lease is about 3 s.
+- A leader holds a forwarded write whose follower has gone until its `timeout`.
+
+Throughput was not measured. No new capability is needed: a node of 0.4.0 ignores the expiry and sends none.
+
+## What remains
+
+- A client that gets no answer has no promise. A paused node can find its request in the socket at any later time.
+- A change that was ordered in time can commit after the 503. It precedes the later writes of its shard, or the later commands. A command and a write have no common order,
+  so a deletion whose Raft entry stalls can remove events that were written after its 503.
+- The commands that a write causes, which create its target or add fields, have no lease. They store no document.
+- A promotion is tested only at its start.
+
+## Tests
+
+`RequestLeasesTest`, `BulkWriteTest` and `ForwardedWriteTest`. The simulator's invariant is `ANSWERED_WRITES_ARE_FINAL`, with two mutants in `WriteMutationTest`.
+It does not run the leases of commands, which the script of shipper-8 covers.

@@ -1,0 +1,136 @@
+package dev.convoy.protocol.request;
+
+import static dev.convoy.protocol.request.RequestLeases.Kind.LEADER_WRITE;
+import static dev.convoy.protocol.request.RequestLeases.Kind.SHARD_WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.protocol.request.RequestLeases.Lease;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The receiver's clock has another origin than the sender's, and is 4% slower. */
+class RequestLeasesTest {
+  private static final String ADDRESS = "receiver:9300";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private long nowNanos;
+  private long resumedAtNanos;
+  private final RequestLeases sender = new RequestLeases(1, () -> nowNanos);
+  private final RequestLeases receiver =
+      new RequestLeases(2, () -> nowNanos / 100 * 96 - 77_000_000_000L, () -> resumedAtNanos);
+
+  @Test
+  void leaseExpiresAtTheReceiverBeforeItEndsAtTheSender() {
+    for (int readingAgeSeconds : List.of(0, 10, 119)) {
+      sendReading();
+      advanceSeconds(readingAgeSeconds);
+      Lease lease = grantLease();
+      advanceSeconds(2);
+      assertThat(receiver.hasExpired(lease.getExpiry())).isFalse();
+
+      nowNanos += lease.getRemainingNanos();
+
+      assertThat(receiver.hasExpired(lease.getExpiry())).isTrue();
+    }
+  }
+
+  @Test
+  void receiverRefusesALeaseWithoutAReadingOfItsCurrentClock() {
+    assertThat(receiver.hasExpired(grantLease().getExpiry())).isTrue();
+    sendReading();
+    Lease lease = grantLease();
+
+    resumedAtNanos++;
+
+    assertThat(receiver.hasExpired(lease.getExpiry())).isTrue();
+    assertThat(receiver.hasExpired(null)).isFalse();
+  }
+
+  @Test
+  void slowResponseProlongsLeasesUntilItIsOld() {
+    Lease slow = grantLease();
+    advanceSeconds(8);
+    sendReading();
+    slow.recordResponse();
+    assertThat(getRemainingSeconds(grantLease())).isGreaterThan(16);
+
+    advanceSeconds(10);
+
+    assertThat(getRemainingSeconds(grantLease())).isEqualTo(3);
+  }
+
+  @Test
+  void leaseCoversTheTransmissionOfUnansweredRequests() {
+    sendReading();
+    Lease large = sender.grantLease(SHARD_WRITE, ADDRESS, 40 << 20, TIMEOUT, null);
+    assertThat(getRemainingSeconds(grantLease())).isEqualTo(13);
+
+    large.recordResponse();
+
+    assertThat(getRemainingSeconds(grantLease())).isEqualTo(3);
+  }
+
+  @Test
+  void leaseEndsWithTheCallersLeaseAndAtAShutdown() {
+    sendReading();
+    advanceSeconds(10);
+    var callerExpiry = new ClockTime(sender.readClock().clockId(), nowNanos + 1_000_000_000);
+    assertThat(
+            sender.grantLease(SHARD_WRITE, ADDRESS, 0, TIMEOUT, callerExpiry).getRemainingNanos())
+        .isBetween(1L, 1_000_000_000L);
+
+    sender.scheduleShutdown(Duration.ofSeconds(2));
+    assertThat(receiver.hasExpired(grantLease().getExpiry())).isFalse();
+    advanceSeconds(2);
+
+    assertThat(receiver.hasExpired(grantLease().getExpiry())).isTrue();
+    assertThat(sender.getTimeUntilAllEnd()).isZero();
+  }
+
+  @Test
+  void renewalsOvertakeARoundTripThatExceedsTheLeaseAndEndWithTheAnswers() {
+    Lease lease = sender.grantLease(LEADER_WRITE, ADDRESS, 0, TIMEOUT, null);
+    List<Runnable> responses = new ArrayList<>();
+    var renewer =
+        new LeaseRenewer(
+            sender,
+            ADDRESS,
+            lease,
+            (_, callback) ->
+                responses.add(
+                    () -> {
+                      ClockTime reading = receiver.readClock();
+                      advanceSeconds(2);
+                      callback.accept(reading);
+                    }));
+    renewer.renewIfDue();
+    advanceSeconds(2);
+    responses.removeFirst().run();
+    advanceSeconds(2);
+    assertThat(receiver.hasExpired(lease.getExpiry())).isFalse();
+
+    advanceSeconds(4);
+    renewer.renewIfDue();
+
+    assertThat(responses).hasSize(1);
+    assertThat(lease.getRemainingNanos()).isZero();
+  }
+
+  private void sendReading() {
+    sender.recordReading(ADDRESS, receiver.readClock());
+  }
+
+  private Lease grantLease() {
+    return sender.grantLease(SHARD_WRITE, ADDRESS, 0, TIMEOUT, null);
+  }
+
+  private void advanceSeconds(int seconds) {
+    nowNanos += Duration.ofSeconds(seconds).toNanos();
+  }
+
+  private static long getRemainingSeconds(Lease lease) {
+    return Duration.ofNanos(lease.getRemainingNanos()).toSeconds();
+  }
+}
