@@ -3,6 +3,10 @@ package dev.convoy.server.http;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -100,6 +104,7 @@ public final class Router {
    */
   public Match findRoute(String method, String uri) {
     try {
+      checkEscapes(uri);
       var decoder = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
       List<String> segments = splitPath(decoder.rawPath());
       segments.replaceAll(
@@ -115,6 +120,20 @@ public final class Router {
       return new Match(entry.route, decoder.rawPath(), parameters);
     } catch (IllegalArgumentException malformedEscape) {
       throw ConvoyException.illegalArgument("malformed URI: " + malformedEscape.getMessage());
+    }
+  }
+
+  /** Netty replaces invalid UTF-8 by U+FFFD, which would give different ids one document. */
+  private static void checkEscapes(String uri) {
+    if (uri.indexOf('%') < 0) {
+      return;
+    }
+    byte[] bytes =
+        URLDecoder.decode(uri, StandardCharsets.ISO_8859_1).getBytes(StandardCharsets.ISO_8859_1);
+    try {
+      var _ = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes));
+    } catch (CharacterCodingException invalid) {
+      throw new IllegalArgumentException("its percent-encoded bytes are not UTF-8", invalid);
     }
   }
 

@@ -142,6 +142,9 @@ class HttpServerTest {
           GET /a/_doc/x?filter_path=id| X: y                           | 200 | {"id":"x"}
           GET /a/_doc/x?routing=1     | X: y                           | 400 | unrecognized parameter: [routing]
           GET /a/_doc/%zz             | X: y                           | 400 | malformed URI
+          GET /a/_doc/caf%E9          | X: y                           | 400 | not UTF-8
+          GET /a/_doc/x?q=%ED%A0%80   | X: y                           | 400 | not UTF-8
+          GET /a/_doc/%C3%A9%EF%BF%BD | X: y                           | 200 | "id":
           GET /_a/_doc/x              | X: y                           | 400 | no handler found
           GET /_echo                  | X: y                           | 405 | allowed: [POST]
           POST /_echo                 | Content-Type: application/yaml | 406 | application/yaml
