@@ -45,16 +45,34 @@ final class LeaderDiscovery {
         transaction.updateCluster(
             cluster -> cluster.getCatalogBuilder().setIsJoinBlocked(isBlocked));
       }
-    } else if (current.getCatalog().getHasLimitedScope()
-        && response.getCluster().equals(current.getLeader())) {
-      // Such a leader ignores this cluster's epoch, and so never begins a higher one for it.
-      boolean isBehind =
-          response.getLeader().equals(response.getCluster())
-              && response.getEpoch() < current.getEpoch();
-      if (isBehind != current.getCatalog().getIsLeaderBehind()) {
-        transaction.updateCluster(
-            cluster -> cluster.getCatalogBuilder().setIsLeaderBehind(isBehind));
-      }
+    } else if (current.getCatalog().getHasLimitedScope()) {
+      recordRestoredLeader(transaction, response);
+    }
+  }
+
+  /**
+   * A leader ignores the epoch of a restricted follower, and so never begins a higher one for it. A
+   * former leader that is merely cut off also leads a lower epoch, but has neither a new UUID nor
+   * an incarnation from after this cluster's catalog.
+   */
+  private static void recordRestoredLeader(Transaction transaction, FailoverMessage response) {
+    ClusterInfo current = transaction.getCluster();
+    String sender = response.getCluster();
+    String recorded = current.getCatalog().getRestoredLeader();
+    boolean isFromLeader = sender.equals(current.getLeader());
+    boolean isRestored =
+        response.getLeader().equals(sender)
+            && response.getEpoch() < current.getEpoch()
+            && (isFromLeader
+                || (response.getLineage().equals(current.getCatalog().getLineage())
+                    && response.getIncarnation()
+                        > current.getCatalog().getLatestBranch().getIncarnation()
+                    && !response
+                        .getClusterUuid()
+                        .equals(Members.getMember(current, sender).getFirstUuid())));
+    String name = isRestored ? sender : isFromLeader || sender.equals(recorded) ? "" : recorded;
+    if (!name.equals(recorded)) {
+      transaction.updateCluster(cluster -> cluster.getCatalogBuilder().setRestoredLeader(name));
     }
   }
 

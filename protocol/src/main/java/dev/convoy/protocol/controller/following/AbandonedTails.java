@@ -57,9 +57,9 @@ public final class AbandonedTails {
   public static void acceptLoss(Transaction transaction) {
     ClusterState state = transaction.getState();
     ClusterInfo current = state.cluster();
-    if (current.getCatalog().getIsLeaderBehind()) {
+    if (!current.getCatalog().getRestoredLeader().isEmpty()) {
       // A log cannot return to a lower epoch, so this cluster starts again without its copies.
-      Following.join(transaction, current.getLeader());
+      Following.join(transaction, current.getCatalog().getRestoredLeader());
       removeIndices(transaction, listFollowedIndices(transaction.getState(), _ -> true));
       return;
     }

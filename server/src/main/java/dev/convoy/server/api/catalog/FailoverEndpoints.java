@@ -74,7 +74,7 @@ public final class FailoverEndpoints {
               ClusterInfo cluster = metadata.getState().cluster();
               return !cluster.getCatalog().getHasLimitedScope()
                   || Leadership.isLeader(cluster)
-                  || cluster.getCatalog().getIsLeaderBehind()
+                  || !cluster.getCatalog().getRestoredLeader().isEmpty()
                   || metadata.getCatalogFreshAtNanos() >= request.receivedNanos();
             },
             CatalogBarrier.TIMEOUT,
