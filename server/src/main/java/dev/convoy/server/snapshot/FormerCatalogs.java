@@ -14,10 +14,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -38,7 +38,7 @@ final class FormerCatalogs {
   private final Set<String> voidDirectories = new HashSet<>();
 
   /** The readable catalogs that await their adoption, by directory. */
-  private final SortedMap<String, RepositoryReader.Catalog> pendingCatalogs = new TreeMap<>();
+  private final NavigableMap<String, RepositoryReader.Catalog> pendingCatalogs = new TreeMap<>();
 
   /** Blocks. An adopted directory costs one listing. */
   FormerCatalogs(
