@@ -64,9 +64,9 @@ steps of a merge. The checker knows only the users' requests. The rules had pass
 | The later choice lost if the merged members equalled one side's | Two choices are always compared |
 | A recovered member's new origin outranked a user's choice that arrived later | It gets the least origin |
 | A name counted as whole if its index was created after the other's rename, which a leader that lacks the rename can do | Only a deletion ends a split |
-| A pending alias that the tail had removed kept its name from the tail's index | The changes are applied before the adoption too |
+| A pending alias that the tail had removed kept its name from the tail's index | The changes are applied before the adoption too. If the removal itself needs the adoption, the index gets its name back afterwards |
 
-30,000 seeds then had one failure, an error of the checker. `NameMutationTest` reverts twelve rules, and each fails within the first 311 seeds. Two of those mutants survived 5,000 seeds until the workload also removed whole aliases and chose existing members more often.
+60,000 seeds now pass. `NameMutationTest` reverts twelve rules, and each fails. Two of those mutants survived 5,000 seeds until the workload also removed whole aliases and chose existing members more often.
 
 It has no group, keys, lagging nodes or lost clusters. The privileges, the barriers, the majority of a creation and `SkippedChanges` therefore have unit tests and scripts, but no mutant.
 The checker of the full simulation now exempts [known-22](bugs/known-22-skipped-index-loses-its-changes.md) only below feature level 5.

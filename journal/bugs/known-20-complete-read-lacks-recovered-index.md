@@ -10,4 +10,4 @@ Status: fixed
 - **Rejected.** Reading both under the name would return an id twice, and a delete would reach only one. A join by id needs equal routing.
 - **Cost.** Fresh reads and gets of that name fail until an operator has copied the documents and deleted one side.
 - **Not covered.** A restored index with a recovered name, and so its writes since the restore. `NAME*` still returns an id that both indices have twice.
-- **Tests.** `SplitNamesTest`, and `system-tests/cases/catalog/known_20_collision_hides_write_from_complete_read.py`
+- **Tests.** `SplitNamesTest`, and two scripts `system-tests/cases/catalog/known_20_*.py`

@@ -13,8 +13,8 @@ class NameMutationTest extends MutationTestCase {
         new Mutation(
             "writes to a pending alias do not wait",
             "write.WriteTarget",
-            "return PendingAliases.isPending(state.cluster(), name);",
-            "return false;"),
+            "PendingAliases.isPending(state.cluster(), name)",
+            "false"),
         new Mutation(
             "the first step of a merge chooses no write index",
             "controller.merge.CatalogAdoption",

@@ -40,10 +40,12 @@ final class WriteTarget {
   private final WriteAccess access;
   private final @Nullable Resource alias;
   private final @Nullable String aliasMember;
+  private final boolean isPending;
   private final boolean mayAdd;
   private final boolean mayChange;
   private final @Nullable IndexInfo index;
   private @Nullable Boolean hasStreamTemplate;
+  private @Nullable Boolean isLocalName;
   private int generatedIdCount;
   private int firstShard;
 
@@ -59,6 +61,7 @@ final class WriteTarget {
     this.access = access;
     this.alias = index == null ? state.findResource(Resource.Kind.ALIAS, name) : null;
     this.aliasMember = alias != null ? Aliases.findWriteTarget(state, name) : null;
+    this.isPending = PendingAliases.isPending(state.cluster(), name);
     this.mayChange = access.permitsWrite(accessName, false);
     this.mayAdd = mayChange || access.permitsWrite(accessName, true);
   }
@@ -77,7 +80,7 @@ final class WriteTarget {
     if (!isMissing()
         || item.isAliasMember()
         || item.hasRequirement(TargetRequirement.ALIAS)
-        || isPending()) {
+        || isPending) {
       return false;
     }
     if (item.hasRequirement(TargetRequirement.DATA_STREAM) && !hasStreamTemplate()) {
@@ -103,7 +106,10 @@ final class WriteTarget {
 
   /** Returns whether this follower sends {@code item} on, whatever the leader's catalog has. */
   boolean isCreatedByLeader(BulkItem item) {
-    return shouldBeCreated(item) && !isBackingIndexName() && !Following.isLocalName(state, name);
+    if (isLocalName == null) {
+      isLocalName = Following.isLocalName(state, name);
+    }
+    return !isLocalName && shouldBeCreated(item) && !isBackingIndexName();
   }
 
   boolean isPermitted(WriteItem write) {
@@ -120,7 +126,7 @@ final class WriteTarget {
     if (!isPermitted(item.getWrite()) || item.isAliasMember()) {
       return;
     }
-    if (isPending()) {
+    if (isPending) {
       throw WriteErrors.createOutstandingTailError(name);
     }
     TargetRequirement unmet = findUnmetRequirement(item);
@@ -180,10 +186,6 @@ final class WriteTarget {
     return Leadership.isLeader(state.cluster())
         ? createRefusal(ErrorCode.ILLEGAL_ARGUMENT, reason)
         : ConvoyException.illegalArgument(reason);
-  }
-
-  private boolean isPending() {
-    return PendingAliases.isPending(state.cluster(), name);
   }
 
   private boolean isBackingIndexName() {

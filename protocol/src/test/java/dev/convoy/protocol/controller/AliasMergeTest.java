@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
@@ -67,7 +68,7 @@ class AliasMergeTest extends TwoClusterTestCase {
   }
 
   @Test
-  void writeCreatesNoIndexUnderAPendingAliasUntilTheLossIsAccepted() {
+  void pendingAliasReservesItsNameUntilTheLossIsAccepted() {
     home.update(Completeness::trackLineage);
     east.follow(home, "*");
     home.create("new");
@@ -77,6 +78,11 @@ class AliasMergeTest extends TwoClusterTestCase {
 
     east.create(ALIAS);
     assertThat(east.getState().indicesByName()).doesNotContainKey(ALIAS);
+
+    assertThatThrownBy(() -> updateAliases(east, add("first")))
+        .hasMessageContaining("former leader");
+    assertThatThrownBy(() -> createIndex(east, ALIAS, "index.number_of_shards", "1"))
+        .hasMessageContaining("former leader");
 
     east.execute(Command.newBuilder().setAcceptLoss(true));
     assertThat(isPending(ALIAS)).isFalse();

@@ -16,6 +16,7 @@ import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
+import dev.convoy.protocol.controller.merge.PendingAliases;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.settings.JsonFields;
 import dev.convoy.protocol.controller.settings.Names;
@@ -192,6 +193,7 @@ public final class Aliases {
         .distinct()
         .forEach(alias -> clearSupersededFlags(transaction, alias));
     for (UpdateAliases.Change change : request.getChangesList()) {
+      PendingAliases.checkNotPending(transaction.getCluster(), change.getAlias());
       // A change without effect here still overrides an earlier one in another cluster.
       transaction.recordChange(ChangeKeys.forAlias(change.getAlias(), change.getTarget()));
       if (change.getRemove()) {

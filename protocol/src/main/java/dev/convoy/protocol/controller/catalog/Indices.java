@@ -17,6 +17,7 @@ import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.lifecycle.IndexAges;
 import dev.convoy.protocol.controller.lifecycle.LifecyclePolicies;
+import dev.convoy.protocol.controller.merge.PendingAliases;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.merge.UnfollowedCopies;
 import dev.convoy.protocol.controller.placement.Allocator;
@@ -88,6 +89,7 @@ public final class Indices {
     Names.checkIndexName(name);
     Following.checkNameIsLocal(transaction.getState(), name);
     Leadership.checkCatalogWritable(transaction);
+    PendingAliases.checkNotPending(transaction.getCluster(), name);
     if (transaction.getState().findResource(Resource.Kind.ALIAS, name) != null) {
       throw new ConvoyException(
           ErrorCode.INVALID_INDEX_NAME,

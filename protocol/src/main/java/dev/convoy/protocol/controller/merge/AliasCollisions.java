@@ -9,6 +9,7 @@ import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -27,14 +28,21 @@ final class AliasCollisions {
     if (!Capability.WRITE_ALIASES.isActive(transaction.getCluster())) {
       return;
     }
+    // The removal of a member may have awaited the adoption, during which its alias held the name.
+    for (Resource alias : before.listResources(Resource.Kind.ALIAS)) {
+      String name = alias.getName();
+      if (transaction.getState().findResource(Resource.Kind.ALIAS, name) == null
+          && !Names.isUsed(transaction.getState(), name)) {
+        findAdopted(transaction.getState(), before, source, name)
+            .ifPresent(
+                adopted -> renameTarget(transaction, ClusterState.getAccessName(adopted), name));
+      }
+    }
     for (Resource alias : transaction.getState().listResources(Resource.Kind.ALIAS)) {
       String name = alias.getName();
       if (!Names.isUsed(transaction.getState(), name)) {
-        listIndices(source, name).stream()
-            .filter(remote -> !before.indices().containsKey(remote.getUuid()))
-            .findFirst()
-            .map(remote -> transaction.getState().findIndex(remote.getUuid()))
-            .filter(adopted -> ClusterState.isVisible(adopted) && !wasDeleted(transaction, adopted))
+        findAdopted(transaction.getState(), before, source, name)
+            .filter(adopted -> !wasDeleted(transaction, adopted))
             .ifPresent(
                 adopted -> addMember(transaction, name, ClusterState.getAccessName(adopted)));
       } else if (before.findResource(Resource.Kind.ALIAS, name) == null
@@ -46,6 +54,16 @@ final class AliasCollisions {
     }
   }
 
+  /** Returns an index that {@code source} has under {@code name}, and this merge has adopted. */
+  private static Optional<IndexInfo> findAdopted(
+      ClusterState state, ClusterState before, ClusterState source, String name) {
+    return listIndices(source, name).stream()
+        .filter(remote -> !before.indices().containsKey(remote.getUuid()))
+        .flatMap(remote -> Stream.ofNullable(state.findIndex(remote.getUuid())))
+        .filter(ClusterState::isVisible)
+        .findFirst();
+  }
+
   private static boolean wasDeleted(Transaction transaction, IndexInfo index) {
     return index.hasPendingDeletion()
         || PendingDeletions.findTombstone(transaction.getState(), index).isPresent();
@@ -54,11 +72,20 @@ final class AliasCollisions {
   /** The renamed stream or index keeps the name's writes only if no member takes them. */
   private static void moveIntoAlias(Transaction transaction, String name) {
     ClusterState state = transaction.getState();
-    List<IndexInfo> indices = listIndices(state, name);
-    String newName = IndexRenames.selectFreeName(state, name, indices.getFirst());
+    String newName = IndexRenames.selectFreeName(state, name, listIndices(state, name).getFirst());
+    renameTarget(transaction, name, newName);
+    addMember(transaction, name, newName);
+    if (Aliases.findWriteTarget(transaction.getState(), name) == null
+        && CatalogChanges.listAliasTargets(transaction.getState(), name).contains(newName)) {
+      Aliases.setWriteTarget(transaction, name, newName);
+    }
+  }
+
+  private static void renameTarget(Transaction transaction, String name, String newName) {
+    ClusterState state = transaction.getState();
     moveMemberships(transaction, name, newName);
     StreamInfo stream = state.streams().get(name);
-    for (IndexInfo index : indices) {
+    for (IndexInfo index : listIndices(state, name)) {
       IndexInfo.Builder renamed =
           stream == null
               ? index.toBuilder().setName(newName)
@@ -68,11 +95,6 @@ final class AliasCollisions {
     if (stream != null) {
       transaction.removeStream(name);
       transaction.putStream(stream.toBuilder().setName(newName).build());
-    }
-    addMember(transaction, name, newName);
-    if (Aliases.findWriteTarget(transaction.getState(), name) == null
-        && CatalogChanges.listAliasTargets(transaction.getState(), name).contains(newName)) {
-      Aliases.setWriteTarget(transaction, name, newName);
     }
   }
 

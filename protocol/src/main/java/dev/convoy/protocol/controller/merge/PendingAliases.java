@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller.merge;
 
+import dev.convoy.model.WriteErrors;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -30,6 +31,15 @@ public final class PendingAliases {
       }
     }
     return false;
+  }
+
+  /**
+   * A user's change of the name would rest on members that an acknowledged request has replaced.
+   */
+  public static void checkNotPending(ClusterInfo cluster, String name) {
+    if (isPending(cluster, name)) {
+      throw WriteErrors.createOutstandingTailError(name);
+    }
   }
 
   /**
