@@ -48,6 +48,7 @@ public final class NameSimulation {
 
   static final long NOW_MILLIS = 1_800_000_000_000L;
 
+  private static final int INITIAL_CHANGE_COUNT = 12;
   private static final int STEP_COUNT = 200;
   private static final int CONVERGENCE_ROUND_COUNT = 12;
 
@@ -127,6 +128,12 @@ public final class NameSimulation {
     Controller home = clusters.getFirst();
     home.update(NOW_MILLIS, Completeness::trackLineage);
     home.execute(NameCommands.createStreamTemplate(), NOW_MILLIS);
+    if (random.nextBoolean()) {
+      // Some conflicts need an alias of which every cluster knows several members.
+      for (int change = 0; change < INITIAL_CHANGE_COUNT; change++) {
+        NAMES.forEach(name -> changeName(home, name));
+      }
+    }
     clusters.forEach(member -> advanceExchange(home, member));
     for (int step = 0; step < STEP_COUNT; step++) {
       runRandomStep();

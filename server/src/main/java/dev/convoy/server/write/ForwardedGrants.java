@@ -31,8 +31,9 @@ record ForwardedGrants(WritePatterns patterns, Set<String> checkedNames) impleme
       List<BulkItem> items,
       WriteOptions options,
       LeaderWriteRequest.Builder request) {
-    if (options.permittedNames() instanceof Grants grants
-        && grants.findWritePatterns() instanceof WritePatterns patterns) {
+    WritePatterns patterns =
+        options.permittedNames() instanceof Grants grants ? grants.findWritePatterns() : null;
+    if (patterns != null) {
       request.setPatterns(patterns);
     } else if (options.permitsWrite(ANY_NAME, false)) {
       request.addPermittedNames(ANY_NAME);

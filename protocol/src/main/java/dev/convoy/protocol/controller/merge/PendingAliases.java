@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -48,15 +47,14 @@ public final class PendingAliases {
    *
    * @param changes the alias changes that the leader lacks
    */
-  static SortedSet<String> addLinkedAliases(
-      Set<String> blockedAliases, List<CatalogChange> changes) {
+  static Set<String> addLinkedAliases(Set<String> blockedAliases, List<CatalogChange> changes) {
     Map<IndexOrigin, Set<String>> aliasesByRequest = new HashMap<>();
     for (CatalogChange change : changes) {
       aliasesByRequest
           .computeIfAbsent(change.getOrigin(), _ -> new HashSet<>())
           .add(ChangeKeys.parse(change.getKey()).item());
     }
-    SortedSet<String> aliases = new TreeSet<>(blockedAliases);
+    Set<String> aliases = new TreeSet<>(blockedAliases);
     int previousCount = 0;
     while (aliases.size() > previousCount) {
       previousCount = aliases.size();
