@@ -13,12 +13,15 @@ import tools.jackson.databind.JsonNode;
  * that the mapping lacks leaves no trace. Any word of the text counts as a possible name.
  */
 public final class FieldMentions {
-  private static final List<String> COLUMN_OPTIONS =
-      List.of("query", "post_filter", "aggs", "aggregations", "sort", "collapse");
+  /** These can hold a field's name, or a value that looks like one, but read no indexed value. */
+  private static final Set<String> INDEPENDENT_OPTIONS =
+      Set.of("_source", "stored_fields", "search_after", "pit");
+
   private static final Set<String> ALL_FIELD_QUERIES =
       Set.of("query_string", "simple_query_string", "multi_match");
   private static final Pattern SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}_.@*-]+");
-  private static final Pattern OPERATOR_OR_FIELD_TERM = Pattern.compile("AND|OR|NOT|[^:\"]+:[^:]+");
+  private static final Pattern OPERATOR_OR_FIELD_TERM =
+      Pattern.compile("AND|OR|NOT|[+-]?[\\w.@-]+:[\\w.@*?<>=-]+");
 
   private FieldMentions() {}
 
@@ -32,7 +35,9 @@ public final class FieldMentions {
                     .map(MappedField::name))
             .toList();
     return path.isEmpty()
-        || COLUMN_OPTIONS.stream().anyMatch(option -> mentionsName(body.path(option), names));
+        || body.propertyStream()
+            .filter(option -> !INDEPENDENT_OPTIONS.contains(option.getKey()))
+            .anyMatch(option -> mentionsName(option.getValue(), names));
   }
 
   private static boolean mentionsName(JsonNode node, List<String> names) {

@@ -33,6 +33,8 @@ class FieldMentionsTest {
           true  | 'query':{'wrapper':{'query':'e30='}}
           true  | 'aggs':{'total':{'value_count':{'field':'load.weight'}}}
           true  | 'sort':['mass']
+          true  | 'docvalue_fields':['load.*']
+          true  | 'query':{'query_string':{'query':'/a:b/'}}
           false | 'query':{'term':{'load.volume':1}},'_source':['load']
           false | 'query':{'query_string':{'query':'n:1 AND loader:x'}}
           false | 'query':{'multi_match':{'query':'heavy','fields':['note']}}

@@ -60,7 +60,7 @@ public final class UnindexedReads {
       IndexInfo index = state.findIndex(entry.getIndexUuid());
       if (index != null) {
         return describeEntry(index, entry)
-            + ". Correct them from [convoy-conflicts], and send POST /_failover/accept_loss to the leader";
+            + ". Correct them, and send POST /_failover/accept_loss to the leader once it awaits no former leader";
       }
     }
     return null;

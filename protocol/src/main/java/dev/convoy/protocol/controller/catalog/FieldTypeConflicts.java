@@ -2,6 +2,9 @@ package dev.convoy.protocol.controller.catalog;
 
 import dev.convoy.model.Json;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -10,6 +13,10 @@ import tools.jackson.databind.node.ObjectNode;
 public final class FieldTypeConflicts {
   /** Earlier releases stored mappings that exceed the usual nesting limit. */
   private static final JsonMapper MAPPER = Json.createMapper(2 * Json.MAX_NESTING_DEPTH);
+
+  /** A query on a field that is disabled or not indexed gets a 400, so those are not listed. */
+  private static final List<String> INDEXING_PARAMETERS =
+      List.of("analyzer", "normalizer", "scaling_factor", "null_value", "value");
 
   private FieldTypeConflicts() {}
 
@@ -22,6 +29,36 @@ public final class FieldTypeConflicts {
     return removeFields(MAPPER.readTree(catalogJson), update)
         ? MAPPER.writeValueAsString(update)
         : updateJson;
+  }
+
+  /**
+   * Returns the paths that {@code otherJson} indexes in another way than {@code catalogJson}, by a
+   * parameter that no update can change.
+   */
+  public static Set<String> listConflictingPaths(String catalogJson, String otherJson) {
+    Set<String> paths = new TreeSet<>();
+    addConflictingPaths("", MAPPER.readTree(catalogJson), MAPPER.readTree(otherJson), paths);
+    return paths;
+  }
+
+  private static void addConflictingPaths(
+      String prefix, JsonNode catalog, JsonNode other, Set<String> paths) {
+    for (String key : List.of("properties", "fields")) {
+      for (Map.Entry<String, JsonNode> field : other.path(key).properties()) {
+        JsonNode existing = catalog.path(key).get(field.getKey());
+        JsonNode definition = field.getValue();
+        if (existing == null) {
+          continue;
+        }
+        if (hasSameTypeAndFormat(existing, definition)
+            && INDEXING_PARAMETERS.stream()
+                .allMatch(name -> existing.path(name).equals(definition.path(name)))) {
+          addConflictingPaths(prefix + field.getKey() + ".", existing, definition, paths);
+        } else {
+          paths.add(prefix + field.getKey());
+        }
+      }
+    }
   }
 
   static boolean hasConflict(String catalogJson, String updateJson) {

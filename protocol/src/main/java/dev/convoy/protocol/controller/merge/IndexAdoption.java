@@ -580,7 +580,9 @@ final class IndexAdoption {
         Math.max(getNextMappingVersion(local, merged), getNextMappingVersion(remote, merged));
     transaction.putIndex(
         local.toBuilder().setMappingJson(merged).setMappingVersion(version).build());
-    if (!ClusterState.isVisible(local)) {
+    if (ClusterState.isVisible(local)) {
+      UnindexedPaths.recordConflicts(transaction, local.getUuid(), merged, remote);
+    } else {
       mergeMapping(local.getMergedInto(), remote);
     }
   }

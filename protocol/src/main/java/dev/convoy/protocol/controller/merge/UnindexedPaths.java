@@ -5,8 +5,10 @@ import dev.convoy.model.WriteErrors;
 import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.UnindexedValues;
+import dev.convoy.protocol.controller.catalog.FieldTypeConflicts;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
@@ -64,6 +66,24 @@ public final class UnindexedPaths {
     transaction.updateCluster(
         cluster ->
             cluster.getLeadershipBuilder().clearUnindexedValues().addAllUnindexedValues(entries));
+  }
+
+  /**
+   * Lists the fields of {@code remote} whose definitions have lost against {@code mergedJson}. The
+   * winning one may accept their values and still index others, as a {@code long} does for 0.75.
+   */
+  static void recordConflicts(
+      Transaction transaction, long indexUuid, String mergedJson, IndexInfo remote) {
+    if (!mergedJson.equals(remote.getMappingJson())) {
+      Command command =
+          findMissingCommand(
+              transaction.getCluster(),
+              indexUuid,
+              FieldTypeConflicts.listConflictingPaths(mergedJson, remote.getMappingJson()));
+      if (command != null) {
+        record(transaction, command.getRecordUnindexedValues());
+      }
+    }
   }
 
   /** Takes the entries of {@code member} that this leader has never had, and so never cleared. */

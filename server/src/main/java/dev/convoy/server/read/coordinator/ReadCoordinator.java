@@ -229,7 +229,11 @@ public record ReadCoordinator(
             && mayRetry(options, budget);
     var request =
         new NodeRequest<>(
-            plan.read, listTargets(state, plan, options), plan.sets, requirements, mayBeDeclined);
+            omission == null && unindexed == null ? plan.read : plan.read.markIncomplete(),
+            listTargets(state, plan, options),
+            plan.sets,
+            requirements,
+            mayBeDeclined);
     return dispatcher
         .dispatch(state, request, options.preference(), budget)
         .thenCompose(

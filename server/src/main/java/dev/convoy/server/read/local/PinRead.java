@@ -35,6 +35,13 @@ public record PinRead(LocalReader node, Pin pin, Freshness catalog, long created
     return new PinRead(node, pin, catalog, System.nanoTime());
   }
 
+  /** The pinned documents lack those writes also after the live index has been repaired. */
+  @Override
+  public PinRead markIncomplete() {
+    return new PinRead(
+        node, pin, new Freshness(catalog.stalenessNanos(), false, true), createdNanos);
+  }
+
   /** The searches of a point in time are not known yet. */
   @Override
   public boolean mayReadPath(IndexInfo index, String path) {

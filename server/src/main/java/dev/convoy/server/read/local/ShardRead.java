@@ -33,6 +33,11 @@ public interface ShardRead<R> {
     return path.isEmpty();
   }
 
+  /** Returns this read for a target that is known to lack acknowledged writes. */
+  default ShardRead<R> markIncomplete() {
+    return this;
+  }
+
   /** Returns whether the aliases of the catalog can change the result, apart from the target. */
   default boolean mayQueryAliases() {
     return false;
