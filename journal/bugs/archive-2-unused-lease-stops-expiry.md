@@ -12,5 +12,5 @@ Status: open
 - **Suggested fix.** Treat an unused lease on a frozen generation like a missing one, once the member has mirrored the freeze and is not paused. Or let the freezer wait for as long as such a lease is unused,
   at the cost of unfrozen generations during a pause.
 - **Same mistake, by reading.** Any member that needs over 5 s from its first report to its subscriptions: one with many shards, a slow link or a second outage.
-  `HistoryDemand` counts the same lease, so the generation's compaction and erasure wait too.
+  A former leader that returned over a round trip of 1.2 s did not show it. `HistoryDemand` counts the same lease, but a delete during the pause made the follower subscribe, and its erasure finished.
 - **Script.** `system-tests/cases/catalog/archive_2_unused_lease_stops_expiry.py`
