@@ -15,31 +15,33 @@ because the term, the `RetryDetector` or the command's receipt fences the earlie
 The sender adds the time since the receiver's last clock reading to that reading. The reading's delay only makes the expiry earlier. It waits 5% longer than the reading's age and the lease,
 which is the tolerance of all leases for clock rates. A clock's id changes at a boot and after a suspension, which ends all its leases.
 
-| Request | Lease | On expiry | Clock reading |
-|---|---|---|---|
-| Shard write, also relayed | 3 s, and never beyond the lease of a forwarded write | Refused and repeated, and then exempt from 429 | In every response |
-| Forwarded write | 1 s, renewed every 250 ms, plus its age at the last answered renewal | The leader sends no attempt until a renewal | In every response and renewal |
-| Command | 5 s | Refused and repeated | In the refusal |
+| Request | First lease | Renewed | On expiry | Clock reading |
+|---|---|---|---|---|
+| Shard write, also relayed | 3 s, and never beyond the lease of a forwarded write | Yes | Refused and repeated, and then exempt from 429 | In every response |
+| Forwarded write | 1 s | Yes | The leader sends no attempt until a renewal | In every response |
+| Command | 5 s | No | Refused and repeated | In the refusal |
 
-A lease grows by twice the slowest response of the last 10 s. If that is more, a shard write's grows by the time to send the unanswered bytes at 4 MiB/s. No lease exceeds the sender's timeout.
+A first lease grows by twice the slowest response of the last 10 s. A renewal is due after half of a lease, and lasts 1 s plus three of its round trips. It takes another connection than the write,
+and the receiver keeps one that arrives first. Only one is outstanding, so the lease of a silent node ends before its connection times out. No lease exceeds the sender's timeout.
 A stopping node ends its leases with its 5 s for requests in progress, and sends its 503s after that.
 
-## Rejected, by reasoning
+## Rejected
 
 | Option | Why not |
 |---|---|
 | The whole `timeout` as the deadline | Nothing is ever sent twice, but a follower's 503 would take 75 s instead of 5 s, a cut-off node's 60 s, and a stop as long |
 | The receiver asks whether the sender still waits | It needs a connection in the other direction, which a relayed write lacks. The answer ages in the queue too, so it needs the same lease |
 | Repeating a forwarded write instead of renewing it | The leader could not recognize the items that it has logged, and a takeover there outlasts a short lease |
+| Repeating a shard write instead of renewing it, with a lease that grows by 1 s per 4 MiB in flight | Built first. Ten bulks of 1 MB over a 4 Mbit/s link took 17.6 s instead of 10.4 s (one run each), because most were sent twice |
 | A UUID in `delete_stream` | It covers one command, and not templates, policies, aliases or keys |
 | A fence per client or document | A retry can come through any node of any region, and carries no identity |
 | Shortening the expiry by 5% of the reading's age | A follower that writes every 20 s would pay a round trip between regions for each write |
 
 ## Costs
 
-- A shard write has 16 more bytes in each direction.
-- Without a reading from the last two minutes, or after the receiver's restart, a shard write or command is refused once and sent again. A forwarded write waits for two renewals instead.
-- A sudden delay beyond the lease costs one more transmission.
+- A shard write has 24 more bytes, and its response 16.
+- Without a reading from the last two minutes, or after the receiver's restart, a shard write or command is refused once and sent again, unless two renewals overtake it. A forwarded write waits for those.
+- Renewals take no relay, so a relayed write that is delayed beyond its first lease is sent again. So is a command.
 - If a node of the leader dies, the follower's 503 for the writes in flight comes up to about 1 s later than the reset of the connection, or more after slow responses. The limit for a coordinator that loses its write lease is about 3 s.
 - A leader holds a forwarded write whose follower has gone until its `timeout`.
 

@@ -18,4 +18,5 @@ Status: fixed
 - **Rejected, by reading.** `SO_LINGER` of 0 does not reach the bytes that a paused node has already received.
 - **Same mistake, by reading.** Relayed writes, the handlers of a stopping node, and a late `create` of an event that was deleted after its retry. The same leases cover them,
   and [commands](shipper-8-late-deletion-deletes-new-stream.md).
-- **Scripts.** `system-tests/cases/writes/shipper_7_late_forwarded_write_replaces_later_one.py` and `shipper_7_late_shard_write_replaces_later_one.py` beside it.
+- **Scripts.** `system-tests/cases/writes/shipper_7_late_forwarded_write_replaces_later_one.py`, and beside it `shipper_7_late_shard_write_replaces_later_one.py` and
+  `shipper_7_write_of_stopped_node_replaces_later_one.py`.

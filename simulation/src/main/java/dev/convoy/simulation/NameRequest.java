@@ -8,12 +8,12 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.LeaseRenewal;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
@@ -110,7 +110,7 @@ final class NameRequest implements ForwardedWrite.Host {
 
   @Override
   public void sendRenewal(
-      String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback) {
+      String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback) {
     tasks.add(() -> callback.accept(null));
   }
 
@@ -118,7 +118,7 @@ final class NameRequest implements ForwardedWrite.Host {
   public void sendToLeader(
       String address,
       ForwardedWrite.Request request,
-      LeaseRenewal lease,
+      LeaseGrant lease,
       Consumer<ForwardedWrite.Response> callback) {
     Controller leader = simulation.getCluster(getState().cluster().getLeader());
     ForwardedWrite.Response response;
@@ -214,6 +214,12 @@ final class NameRequest implements ForwardedWrite.Host {
     @Override
     public RequestLeases getLeases() {
       return localLeases;
+    }
+
+    @Override
+    public void sendRenewal(
+        String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback) {
+      responses.add(() -> callback.accept(null));
     }
 
     @Override

@@ -26,7 +26,6 @@ import dev.convoy.protocol.replication.log.LostLog;
 import dev.convoy.protocol.replication.log.RecoveredCopy;
 import dev.convoy.protocol.replication.message.ReplicationEvent;
 import dev.convoy.protocol.replication.message.Sender;
-import dev.convoy.protocol.request.ReceivedLeases;
 import dev.convoy.protocol.request.RequestLeases;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -53,7 +52,6 @@ final class NodeProcess implements ReplicationHost {
   final SimulatedDetours detours;
   final SimulatedLoad load;
   final RequestLeases requestLeases;
-  final ReceivedLeases receivedLeases = new ReceivedLeases();
   final Map<ShardId, SimulatedCopy> copies = new LinkedHashMap<>();
   private final SimulatedLog log;
   private @Nullable ReplicationNode replication;

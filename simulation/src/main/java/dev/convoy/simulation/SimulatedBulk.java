@@ -9,6 +9,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
@@ -29,7 +30,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts one {@link BulkWrite} on a node. If the node dies, the client gets no answer. */
@@ -40,25 +40,25 @@ final class SimulatedBulk implements WriteHost {
   private final NodeProcess node;
   private final World world;
   private final BulkWrite bulk;
-  private final Supplier<@Nullable ClockTime> callerExpiry;
+  private final @Nullable LeaseGrant callerLease;
   private final BooleanSupplier isCallerFinished;
 
   /** The node's state when the request finished, or null before that. */
   private @Nullable ClusterState finalState;
 
   SimulatedBulk(NodeProcess node, List<BulkItem> items, Consumer<CheckpointToken> completion) {
-    this(node, items, () -> null, () -> false, completion);
+    this(node, items, null, () -> false, completion);
   }
 
   /** {@code isCallerFinished} is whether the follower that forwarded the items has given up. */
   SimulatedBulk(
       NodeProcess node,
       List<BulkItem> items,
-      Supplier<@Nullable ClockTime> callerExpiry,
+      @Nullable LeaseGrant callerLease,
       BooleanSupplier isCallerFinished,
       Consumer<CheckpointToken> completion) {
     this.node = node;
-    this.callerExpiry = callerExpiry;
+    this.callerLease = callerLease;
     this.isCallerFinished = isCallerFinished;
     world = node.world;
     var timeout =
@@ -97,8 +97,14 @@ final class SimulatedBulk implements WriteHost {
   }
 
   @Override
-  public @Nullable ClockTime getCallerExpiry() {
-    return callerExpiry.get();
+  public @Nullable LeaseGrant getCallerLease() {
+    return callerLease;
+  }
+
+  @Override
+  public void sendRenewal(
+      String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback) {
+    new SimulatedRenewals(node).sendRenewal(address, renewal, callback);
   }
 
   @Override

@@ -4,8 +4,8 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.LeaseRenewal;
 import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ForwardedWrite;
@@ -13,7 +13,6 @@ import dev.convoy.protocol.write.ForwardedWrite.Request;
 import dev.convoy.protocol.write.ForwardedWrite.Response;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,6 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
   private static final int MAX_PART_BYTES = 50;
 
   private static final long RESPONSE_TIMEOUT_NANOS = 20 * Scheduler.SECOND;
-  private static final long RENEWAL_TIMEOUT_NANOS = 5 * Scheduler.SECOND;
   private static final long POLL_INTERVAL_NANOS = 100 * Scheduler.MILLISECOND;
 
   private final NodeProcess node;
@@ -63,24 +61,13 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
 
   @Override
   public void sendRenewal(
-      String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback) {
-    Machine machine = world.getMachine(address);
-    var answer = new CompletableFuture<@Nullable ClockTime>();
-    var _ = answer.thenAccept(reading -> node.loop.schedule(0, () -> callback.accept(reading)));
-    node.loop.schedule(RENEWAL_TIMEOUT_NANOS, () -> answer.complete(null));
-    Consumer<NodeProcess> handler =
-        remote -> {
-          remote.receivedLeases.renewLease(
-              renewal.getLeaseId(), ClockTime.fromProto(renewal.getExpiry()));
-          ClockTime reading = remote.requestLeases.readClock();
-          world.network.send(machine.host, node.loop, () -> answer.complete(reading));
-        };
-    world.network.send(node.machine.host, machine.host, () -> machine.execute(handler));
+      String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback) {
+    new SimulatedRenewals(node).sendRenewal(address, renewal, callback);
   }
 
   @Override
   public void sendToLeader(
-      String address, Request request, LeaseRenewal lease, Consumer<Response> callback) {
+      String address, Request request, LeaseGrant lease, Consumer<Response> callback) {
     Machine machine = world.getMachine(address);
     if (machine.getProcess() == null) {
       node.loop.schedule(
@@ -96,13 +83,10 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
         new Request(
             request.leaderUuid(), request.epoch(), BulkItem.copyWithoutResults(request.items()));
     String lineage = getState().cluster().getCatalog().getLineage();
-    long leaseId = lease.getLeaseId();
     Consumer<NodeProcess> handler =
         remote -> {
-          remote.receivedLeases.addLease(leaseId, ClockTime.fromProto(lease.getExpiry()));
           Consumer<Response> responder =
               response -> {
-                remote.receivedLeases.removeLease(leaseId);
                 ClockTime reading = remote.requestLeases.readClock();
                 world.network.send(
                     machine.host,
@@ -114,7 +98,7 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
               };
           remote.loop.schedule(
               received.isEpochKnown(remote.getState()) ? 0 : POLL_INTERVAL_NANOS,
-              () -> answerRequest(remote, received, leaseId, lineage, responder));
+              () -> answerRequest(remote, received, lease, lineage, responder));
         };
     world.network.send(
         node.machine.host, machine.host, SimulatedBulk.runOnce(() -> machine.execute(handler)));
@@ -158,7 +142,7 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
   private void answerRequest(
       NodeProcess remote,
       Request request,
-      long leaseId,
+      LeaseGrant lease,
       String senderLineage,
       Consumer<Response> responder) {
     ClusterInfo cluster = remote.getState().cluster();
@@ -174,7 +158,7 @@ final class SimulatedForwarder implements ForwardedWrite.Host {
       new SimulatedBulk(
               remote,
               request.items(),
-              () -> remote.receivedLeases.getExpiry(leaseId),
+              lease,
               () -> isFinished && getState().cluster().getEpoch() == request.epoch(),
               token -> responder.accept(new ForwardedWrite.Answered(request.items(), token)))
           .start();

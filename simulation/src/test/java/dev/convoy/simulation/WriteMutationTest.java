@@ -49,7 +49,7 @@ class WriteMutationTest extends MutationTestCase {
         new Mutation(
             "a primary logs a write whose lease has expired",
             "write.WriteAdmission",
-            "leases.hasExpired(write.leaseExpiry())",
+            "leases.received.hasExpired(write.lease())",
             "false"),
         new Mutation(
             "a follower answers before the lease of a lost write has ended",

@@ -6,69 +6,71 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Renews the lease of a request that cannot be repeated, while its sender waits. Not thread-safe.
+ * Renews a lease while its sender waits, so that a slow link or a long queue costs no second
+ * transmission. Not thread-safe.
  *
- * <p>One renewal is outstanding at a time, so the lease of a silent receiver ends before its
- * connection times out. While the receiver answers, the lease grows with the request's age, and so
- * comes to cover any delay of a link or a queue.
+ * <p>One renewal is outstanding at a time, so the lease of a silent receiver soon ends.
  */
 public final class LeaseRenewer {
-  private static final long RENEWAL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
-  private final RequestLeases leases;
-  private final String address;
+  /** A renewal is due after half of a lease, and loses one round trip to the two delays. */
+  private static final int ROUND_TRIPS_PER_LEASE = 3;
+
   private final Lease lease;
   private final Sender sender;
 
-  // These two are ages of the lease.
+  /** An age of the lease. */
   private long renewalDueNanos;
-  private long lastAnswerNanos;
 
+  private long roundTripNanos;
   private boolean isRenewalOutstanding;
   private boolean isStopped;
 
-  /** Sends renewals to the receiver's {@link ReceivedLeases}. */
+  /** Sends renewals to the {@link ReceivedLeases} of another node, or of this one. */
   @FunctionalInterface
   public interface Sender {
     /** {@code callback} gets the receiver's clock reading, or null after a failure. */
-    void sendRenewal(ClockTime expiry, Consumer<@Nullable ClockTime> callback);
+    void sendRenewal(String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback);
   }
 
-  public LeaseRenewer(RequestLeases leases, String address, Lease lease, Sender sender) {
-    this.leases = leases;
-    this.address = address;
+  public LeaseRenewer(Lease lease, Sender sender) {
     this.lease = lease;
     this.sender = sender;
-    renewalDueNanos = lease.getExpiry().equals(ClockTime.UNKNOWN) ? 0 : RENEWAL_INTERVAL_NANOS;
+    renewalDueNanos = lease.getDurationNanos() / 2;
   }
 
-  /** Call it after sending the request, and then about ten times a second. */
+  /** Call it about ten times a second. A lease without a clock reading is due at once. */
   public void renewIfDue() {
-    if (isStopped || isRenewalOutstanding || lease.getAgeNanos() < renewalDueNanos) {
+    long ageNanos = lease.getAgeNanos();
+    if (isStopped || isRenewalOutstanding || ageNanos < renewalDueNanos) {
       return;
     }
     isRenewalOutstanding = true;
-    renewalDueNanos = lease.getAgeNanos() + RENEWAL_INTERVAL_NANOS;
-    lease.renew(lastAnswerNanos);
-    ClockTime expiry = lease.getExpiry();
-    sender.sendRenewal(expiry, reading -> handleResponse(expiry, reading));
+    lease.renew(ROUND_TRIPS_PER_LEASE * roundTripNanos);
+    renewalDueNanos =
+        ageNanos + Math.max(MIN_INTERVAL_NANOS, (lease.getDurationNanos() - ageNanos) / 2);
+    LeaseGrant renewal = lease.getGrant();
+    sender.sendRenewal(
+        lease.getAddress(), renewal, reading -> handleResponse(renewal, ageNanos, reading));
   }
 
+  /** Call it before waiting for the end of the lease. */
   public void stop() {
     isStopped = true;
   }
 
-  private void handleResponse(ClockTime sentExpiry, @Nullable ClockTime reading) {
+  private void handleResponse(LeaseGrant renewal, long sentAgeNanos, @Nullable ClockTime reading) {
     isRenewalOutstanding = false;
     if (reading == null) {
       return;
     }
-    leases.recordReading(address, reading);
-    if (reading.clockId() != sentExpiry.clockId() && lastAnswerNanos == 0) {
+    lease.recordReading(reading);
+    if (reading.clockId() != renewal.expiry().clockId() && roundTripNanos == 0) {
       // The request waits for its first valid expiry.
       renewalDueNanos = 0;
     }
-    lastAnswerNanos = lease.getAgeNanos();
+    roundTripNanos = Math.max(1, lease.getAgeNanos() - sentAgeNanos);
     renewIfDue();
   }
 }

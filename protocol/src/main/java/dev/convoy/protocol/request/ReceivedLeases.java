@@ -1,29 +1,52 @@
 package dev.convoy.protocol.request;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The expiries of the running requests that a {@link LeaseRenewer} renews, by lease id.
- * Thread-safe.
+ * The receiver's side of {@link RequestLeases}. It keeps each renewal until its expiry, because one
+ * can overtake a large request. Thread-safe.
  */
 public final class ReceivedLeases {
-  private final Map<Long, ClockTime> expiries = new ConcurrentHashMap<>();
+  private static final int MAX_RENEWALS = 100_000;
+  private static final long CLEANUP_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  public void addLease(long leaseId, ClockTime expiry) {
-    expiries.put(leaseId, expiry);
+  private final Supplier<ClockTime> clock;
+  private final Map<Long, ClockTime> renewedExpiries = new ConcurrentHashMap<>();
+  private ClockTime nextCleanup = ClockTime.UNKNOWN;
+
+  ReceivedLeases(Supplier<ClockTime> clock) {
+    this.clock = clock;
   }
 
-  /** Ignores a renewal that has overtaken its request, because another one follows. */
-  public void renewLease(long leaseId, ClockTime expiry) {
-    expiries.replace(leaseId, expiry);
+  /** Returns the clock reading for the response. */
+  public synchronized ClockTime recordRenewal(LeaseGrant renewal) {
+    ClockTime now = clock.get();
+    if (now.getNanosUntil(nextCleanup) == 0) {
+      renewedExpiries.values().removeIf(expiry -> now.getNanosUntil(expiry) == 0);
+      nextCleanup = new ClockTime(now.clockId(), now.nanos() + CLEANUP_INTERVAL_NANOS);
+    }
+    if (renewedExpiries.size() < MAX_RENEWALS) {
+      renewedExpiries.put(renewal.leaseId(), renewal.expiry());
+    }
+    return now;
   }
 
-  public ClockTime getExpiry(long leaseId) {
-    return expiries.getOrDefault(leaseId, ClockTime.UNKNOWN);
+  /** Returns for how long a request may still take effect. One without a lease has no limit. */
+  public long getRemainingNanos(@Nullable LeaseGrant lease) {
+    if (lease == null) {
+      return Long.MAX_VALUE;
+    }
+    ClockTime now = clock.get();
+    return Math.max(
+        now.getNanosUntil(lease.expiry()),
+        now.getNanosUntil(renewedExpiries.getOrDefault(lease.leaseId(), ClockTime.UNKNOWN)));
   }
 
-  public void removeLease(long leaseId) {
-    expiries.remove(leaseId);
+  public boolean hasExpired(@Nullable LeaseGrant lease) {
+    return getRemainingNanos(lease) == 0;
   }
 }

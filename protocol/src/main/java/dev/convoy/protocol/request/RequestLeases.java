@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * the client sends afterwards, or has no effect.
  *
  * <p>The sender computes the expiry from the latest clock reading in the receiver's responses. The
- * delay of that response can only make it earlier. Without a reading the receiver refuses, and its
- * refusal has one.
+ * delay of that response can only make it earlier. Without a reading the lease has expired from the
+ * start, until a refusal or the answer to a {@linkplain LeaseRenewer renewal} brings one.
  */
 public final class RequestLeases {
   /** Clock rates agree within one part in this number. */
@@ -28,9 +28,10 @@ public final class RequestLeases {
   private static final long MAX_READING_AGE_NANOS = Duration.ofMinutes(2).toNanos();
 
   private static final long RESPONSE_TIME_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long MIN_RENEWAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A lease covers the transmission of the unanswered requests at 4 MiB/s, before compression. */
-  private static final long TRANSMISSION_NANOS_PER_BYTE = 238;
+  /** The leases of the requests that this process runs. */
+  public final ReceivedLeases received = new ReceivedLeases(this::readClock);
 
   private final long bootId;
   private final LongSupplier clock;
@@ -39,13 +40,13 @@ public final class RequestLeases {
   /** By transport address. */
   private final Map<String, Receiver> receivers = new HashMap<>();
 
+  private long lastLeaseId;
   private long latestEndNanos;
   private OptionalLong shutdownNanos = OptionalLong.empty();
 
-  /** A shorter lease lets a failure be reported sooner, and a longer one avoids repetitions. */
+  /** A shorter lease lets a failure be reported sooner, and a longer one needs fewer messages. */
   public enum Kind {
     SHARD_WRITE(Duration.ofSeconds(3)),
-    /** Is renewed, so an expiry costs no second transmission. */
     LEADER_WRITE(Duration.ofSeconds(1)),
     COMMAND(Duration.ofSeconds(5));
 
@@ -60,33 +61,25 @@ public final class RequestLeases {
   public final class Lease {
     private final Kind kind;
     private final Receiver receiver;
-    private final long startNanos;
     private final long timeoutNanos;
-    private final long transmissionNanos;
-    private ClockTime expiry = ClockTime.UNKNOWN;
-
-    /** From the start to the latest expiry, without margins. */
+    private final @Nullable LeaseGrant callerLease;
+    private final long startNanos = clock.getAsLong();
+    private LeaseGrant grant = new LeaseGrant(++lastLeaseId, ClockTime.UNKNOWN);
     private long durationNanos;
 
     /** A time on the sender's clock at which every expiry that was sent has passed. */
-    private long endNanos;
+    private long endNanos = startNanos;
 
     private Lease(
-        Kind kind, Receiver receiver, long startNanos, long timeoutNanos, long transmissionNanos) {
+        Kind kind, Receiver receiver, long timeoutNanos, @Nullable LeaseGrant callerLease) {
       this.kind = kind;
       this.receiver = receiver;
-      this.startNanos = startNanos;
       this.timeoutNanos = timeoutNanos;
-      this.transmissionNanos = transmissionNanos;
-      endNanos = startNanos;
+      this.callerLease = callerLease;
     }
 
-    public ClockTime getExpiry() {
-      return expiry;
-    }
-
-    public long getAgeNanos() {
-      return clock.getAsLong() - startNanos;
+    public LeaseGrant getGrant() {
+      return grant;
     }
 
     /** Returns for how long the request may still take effect. */
@@ -94,42 +87,55 @@ public final class RequestLeases {
       return Math.max(0, endNanos - clock.getAsLong());
     }
 
-    /** Returns whether the request has been outstanding for the whole duration of its lease. */
+    /** Returns whether the request has been outstanding until its latest expiry. */
     public boolean isOutlasted() {
       return durationNanos > 0 && getAgeNanos() >= durationNanos;
-    }
-
-    /** Moves the expiry to at least {@code extraNanos} plus the minimum duration from now. */
-    public void renew(long extraNanos) {
-      extendLease(this, extraNanos, Long.MAX_VALUE);
     }
 
     /** Call it on a response. A slow one prolongs the next leases of this kind and receiver. */
     public void recordResponse() {
       synchronized (RequestLeases.this) {
         long nowNanos = clock.getAsLong();
-        receiver.transmittedAtNanos -= transmissionNanos;
         if (nowNanos - startNanos >= receiver.getSlowestResponseNanos(kind, nowNanos)) {
           receiver.slowestResponses.put(kind, new ResponseTime(nowNanos - startNanos, nowNanos));
         }
       }
+    }
+
+    public void recordReading(ClockTime reading) {
+      RequestLeases.this.recordReading(receiver.address, reading);
+    }
+
+    String getAddress() {
+      return receiver.address;
+    }
+
+    long getAgeNanos() {
+      return clock.getAsLong() - startNanos;
+    }
+
+    /** Returns the time from the start to the latest expiry, without margins. */
+    long getDurationNanos() {
+      return durationNanos;
+    }
+
+    void renew(long extraNanos) {
+      extendLease(this, MIN_RENEWAL_NANOS + extraNanos);
     }
   }
 
   private record ResponseTime(long durationNanos, long atNanos) {}
 
   private static final class Receiver {
+    final String address;
     final Map<Kind, ResponseTime> slowestResponses = new EnumMap<>(Kind.class);
     @Nullable ClockTime reading;
 
     /** When {@link #reading} arrived. */
     long readAtNanos;
 
-    /** When the unanswered requests will have arrived, at the assumed rate. */
-    long transmittedAtNanos;
-
-    Receiver(long nowNanos) {
-      transmittedAtNanos = nowNanos;
+    Receiver(String address) {
+      this.address = address;
     }
 
     long getSlowestResponseNanos(Kind kind, long nowNanos) {
@@ -151,6 +157,7 @@ public final class RequestLeases {
     this.bootId = bootId;
     this.clock = clock;
     this.resumedAtNanos = resumedAtNanos;
+    lastLeaseId = bootId;
     latestEndNanos = clock.getAsLong();
   }
 
@@ -164,14 +171,9 @@ public final class RequestLeases {
     return new ClockTime(bootId + resumedAtNanos.getAsLong(), nowNanos);
   }
 
-  /** Returns whether this process must refuse a request. One without {@code expiry} may run. */
-  public boolean hasExpired(@Nullable ClockTime expiry) {
-    return expiry != null && readClock().getNanosUntil(expiry) == 0;
-  }
-
   /** Call it with the clock reading in each response from {@code address}. */
   public synchronized void recordReading(String address, ClockTime reading) {
-    Receiver receiver = getReceiver(address);
+    Receiver receiver = receivers.computeIfAbsent(address, Receiver::new);
     receiver.reading = reading;
     receiver.readAtNanos = clock.getAsLong();
   }
@@ -179,28 +181,16 @@ public final class RequestLeases {
   /**
    * Returns the lease of a request to {@code address}.
    *
-   * @param byteCount the size of a shard write, or else 0
    * @param timeout when the sender stops waiting. The lease ends later only by its margin for clock
    *     rates
-   * @param callerExpiry that of the request on whose behalf this one is sent, which bounds the
-   *     lease
+   * @param callerLease that of the request on whose behalf this one is sent, which bounds the lease
    */
   public synchronized Lease grantLease(
-      Kind kind,
-      String address,
-      long byteCount,
-      Duration timeout,
-      @Nullable ClockTime callerExpiry) {
-    Receiver receiver = getReceiver(address);
-    long nowNanos = clock.getAsLong();
-    long transmissionNanos = byteCount * TRANSMISSION_NANOS_PER_BYTE;
-    long backlogNanos = Math.max(0, receiver.transmittedAtNanos - nowNanos) + transmissionNanos;
-    receiver.transmittedAtNanos = nowNanos + backlogNanos;
-    var lease = new Lease(kind, receiver, nowNanos, timeout.toNanos(), transmissionNanos);
-    extendLease(
-        lease,
-        kind == Kind.SHARD_WRITE ? backlogNanos : 0,
-        callerExpiry == null ? Long.MAX_VALUE : readClock().getNanosUntil(callerExpiry));
+      Kind kind, String address, Duration timeout, @Nullable LeaseGrant callerLease) {
+    Receiver receiver = receivers.computeIfAbsent(address, Receiver::new);
+    var lease = new Lease(kind, receiver, timeout.toNanos(), callerLease);
+    long slowestNanos = receiver.getSlowestResponseNanos(kind, lease.startNanos);
+    extendLease(lease, kind.minDurationNanos + 2 * slowestNanos);
     return lease;
   }
 
@@ -214,12 +204,11 @@ public final class RequestLeases {
     return Duration.ofNanos(Math.max(0, latestEndNanos - clock.getAsLong()));
   }
 
-  /** {@code maxNanos} counts from a time after the start of {@code lease}, and includes margins. */
-  private synchronized void extendLease(Lease lease, long extraNanos, long maxNanos) {
+  private synchronized void extendLease(Lease lease, long requestedNanos) {
+    // Read before the caller's remaining time, which thus counts from now or later.
     long nowNanos = clock.getAsLong();
-    Receiver receiver = lease.receiver;
-    ClockTime reading = receiver.reading;
-    long readingAgeNanos = nowNanos - receiver.readAtNanos;
+    ClockTime reading = lease.receiver.reading;
+    long readingAgeNanos = nowNanos - lease.receiver.readAtNanos;
     if (reading == null || readingAgeNanos > MAX_READING_AGE_NANOS) {
       return;
     }
@@ -227,21 +216,19 @@ public final class RequestLeases {
     long leaseAgeNanos = nowNanos - lease.startNanos;
     long limitNanos =
         Math.min(
-            maxNanos - leaseAgeNanos,
+            received.getRemainingNanos(lease.callerLease),
             shutdownNanos.isPresent() ? shutdownNanos.getAsLong() - nowNanos : Long.MAX_VALUE);
-    long expectedNanos =
-        lease.kind.minDurationNanos
-            + Math.max(extraNanos, 2 * receiver.getSlowestResponseNanos(lease.kind, nowNanos));
     long durationNanos =
         Math.min(
-            Math.min(expectedNanos, lease.timeoutNanos - leaseAgeNanos),
+            Math.min(requestedNanos, lease.timeoutNanos - leaseAgeNanos),
             (limitNanos - ageMarginNanos) / (CLOCK_RATE_DIVISOR + 1) * CLOCK_RATE_DIVISOR);
     if (durationNanos <= 0) {
       return;
     }
-    lease.expiry =
+    var expiry =
         new ClockTime(reading.clockId(), reading.nanos() + readingAgeNanos + durationNanos);
-    lease.durationNanos = leaseAgeNanos + durationNanos;
+    lease.grant = new LeaseGrant(lease.grant.leaseId(), expiry);
+    lease.durationNanos = Math.max(lease.durationNanos, leaseAgeNanos + durationNanos);
     long endNanos = nowNanos + durationNanos + durationNanos / CLOCK_RATE_DIVISOR + ageMarginNanos;
     if (endNanos - lease.endNanos > 0) {
       lease.endNanos = endNanos;
@@ -249,9 +236,5 @@ public final class RequestLeases {
     if (endNanos - latestEndNanos > 0) {
       latestEndNanos = endNanos;
     }
-  }
-
-  private Receiver getReceiver(String address) {
-    return receivers.computeIfAbsent(address, _ -> new Receiver(clock.getAsLong()));
   }
 }

@@ -10,14 +10,13 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.LeaseRenewal;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
-import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.request.LeaseRenewer;
 import dev.convoy.protocol.request.RequestLeases;
 import java.time.Duration;
@@ -54,7 +53,7 @@ public final class ForwardedWrite {
   private @Nullable Attempt currentAttempt;
 
   /** The follower's node. It runs the callbacks of one write one at a time. */
-  public interface Host {
+  public interface Host extends LeaseRenewer.Sender {
     ClusterState getState();
 
     int drawRandomInt();
@@ -69,10 +68,7 @@ public final class ForwardedWrite {
      * the answer goes to {@link #getLeases} first.
      */
     void sendToLeader(
-        String address, Request request, LeaseRenewal lease, Consumer<Response> callback);
-
-    /** See {@link LeaseRenewer.Sender}. */
-    void sendRenewal(String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback);
+        String address, Request request, LeaseGrant lease, Consumer<Response> callback);
 
     /** Runs {@code items} in this cluster, without forwarding. */
     void writeLocally(List<BulkItem> items, Consumer<Response> callback);
@@ -218,10 +214,7 @@ public final class ForwardedWrite {
         new Attempt(request, addresses.getFirst(), addresses.subList(1, addresses.size()));
     currentAttempt = attempt;
     host.sendToLeader(
-        addresses.getFirst(),
-        request,
-        attempt.describeLease(attempt.lease.getExpiry()),
-        attempt::handleResponse);
+        addresses.getFirst(), request, attempt.lease.getGrant(), attempt::handleResponse);
     checkProgress();
   }
 
@@ -350,28 +343,17 @@ public final class ForwardedWrite {
     final Request request;
     final RequestLeases.Lease lease;
     final LeaseRenewer renewer;
-    private final long leaseId =
-        ((long) host.drawRandomInt() << Integer.SIZE) + host.drawRandomInt();
     private final List<String> otherAddresses;
     private boolean hasResponse;
 
     Attempt(Request request, String address, List<String> otherAddresses) {
       this.request = request;
       this.otherAddresses = otherAddresses;
-      RequestLeases leases = host.getLeases();
       lease =
-          leases.grantLease(
-              RequestLeases.Kind.LEADER_WRITE, address, 0, host.getResponseTimeout(), null);
-      renewer =
-          new LeaseRenewer(
-              leases,
-              address,
-              lease,
-              (expiry, callback) -> host.sendRenewal(address, describeLease(expiry), callback));
-    }
-
-    LeaseRenewal describeLease(ClockTime expiry) {
-      return LeaseRenewal.newBuilder().setLeaseId(leaseId).setExpiry(expiry.toProto()).build();
+          host.getLeases()
+              .grantLease(
+                  RequestLeases.Kind.LEADER_WRITE, address, host.getResponseTimeout(), null);
+      renewer = new LeaseRenewer(lease, host);
     }
 
     void handleResponse(Response response) {

@@ -89,7 +89,7 @@ public final class RetryDetector {
         write.requestId(),
         retryFromSeqNo,
         write.checkRound(),
-        write.leaseExpiry(),
+        write.lease(),
         write.items());
   }
 

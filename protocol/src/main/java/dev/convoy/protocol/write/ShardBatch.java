@@ -20,8 +20,6 @@ final class ShardBatch {
   /** What is sent for each of {@link #items}. */
   final List<WriteItem> writes = new ArrayList<>();
 
-  long sourceBytes;
-
   Phase phase = Phase.WAITING;
 
   /** The dispatch round and the placement term of the latest attempt; 0 before the first. */
@@ -52,7 +50,6 @@ final class ShardBatch {
   void addItem(BulkItem item, WriteItem write) {
     items.add(item);
     writes.add(write);
-    sourceBytes += write.sourceLength();
   }
 
   /** Returns the result of item {@code position} of a batch that is done. */

@@ -4,7 +4,7 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
-import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     if none): the primary searches its log from there for {@code requestId}.
  * @param checkRound the {@link RetryWindow#getCheckRound round} in which the coordinator checked
  *     the ids of the creates
- * @param leaseExpiry the time on the primary's clock after which it refuses this attempt. Null for
- *     a node's own work, and from releases up to 0.4.0. The writes of one request share it.
+ * @param lease the primary refuses this attempt after its expiry. Null for a node's own work, and
+ *     from releases up to 0.4.0. The writes of one request share it.
  */
 public record ShardWrite(
     ShardId shardId,
@@ -27,7 +27,7 @@ public record ShardWrite(
     RequestId requestId,
     long retryFromSeqNo,
     int checkRound,
-    @Nullable ClockTime leaseExpiry,
+    @Nullable LeaseGrant lease,
     List<WriteItem> items) {
   public static final long FIRST_ATTEMPT = -1;
 
@@ -36,7 +36,7 @@ public record ShardWrite(
     this(shardId, term, requestId, retryFromSeqNo, 0, null, items);
   }
 
-  public ShardWrite withLeaseExpiry(ClockTime expiry) {
-    return new ShardWrite(shardId, term, requestId, retryFromSeqNo, checkRound, expiry, items);
+  public ShardWrite withLease(LeaseGrant grant) {
+    return new ShardWrite(shardId, term, requestId, retryFromSeqNo, checkRound, grant, items);
   }
 }

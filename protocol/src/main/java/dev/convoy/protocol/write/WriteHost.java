@@ -4,7 +4,8 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
+import dev.convoy.protocol.request.LeaseRenewer;
 import dev.convoy.protocol.request.RequestLeases;
 import java.time.Duration;
 import java.util.List;
@@ -17,15 +18,15 @@ import org.jspecify.annotations.Nullable;
  * What one {@link BulkWrite} needs from its node. No method blocks. The host runs the callbacks of
  * one request one at a time, and never inside the call that registers them.
  */
-public interface WriteHost {
+public interface WriteHost extends LeaseRenewer.Sender {
   ClusterState getState();
 
   long getNowNanos();
 
   RequestLeases getLeases();
 
-  /** Returns the current lease expiry of a request that a follower has forwarded, or else null. */
-  default @Nullable ClockTime getCallerExpiry() {
+  /** Returns the lease of a request that a follower has forwarded, or else null. */
+  default @Nullable LeaseGrant getCallerLease() {
     return null;
   }
 

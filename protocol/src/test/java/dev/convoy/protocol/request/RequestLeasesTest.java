@@ -28,24 +28,24 @@ class RequestLeasesTest {
       advanceSeconds(readingAgeSeconds);
       Lease lease = grantLease();
       advanceSeconds(2);
-      assertThat(receiver.hasExpired(lease.getExpiry())).isFalse();
+      assertThat(receiver.received.hasExpired(lease.getGrant())).isFalse();
 
       nowNanos += lease.getRemainingNanos();
 
-      assertThat(receiver.hasExpired(lease.getExpiry())).isTrue();
+      assertThat(receiver.received.hasExpired(lease.getGrant())).isTrue();
     }
   }
 
   @Test
   void receiverRefusesALeaseWithoutAReadingOfItsCurrentClock() {
-    assertThat(receiver.hasExpired(grantLease().getExpiry())).isTrue();
+    assertThat(receiver.received.hasExpired(grantLease().getGrant())).isTrue();
     sendReading();
     Lease lease = grantLease();
 
     resumedAtNanos++;
 
-    assertThat(receiver.hasExpired(lease.getExpiry())).isTrue();
-    assertThat(receiver.hasExpired(null)).isFalse();
+    assertThat(receiver.received.hasExpired(lease.getGrant())).isTrue();
+    assertThat(receiver.received.hasExpired(null)).isFalse();
   }
 
   @Test
@@ -62,46 +62,33 @@ class RequestLeasesTest {
   }
 
   @Test
-  void leaseCoversTheTransmissionOfUnansweredRequests() {
-    sendReading();
-    Lease large = sender.grantLease(SHARD_WRITE, ADDRESS, 40 << 20, TIMEOUT, null);
-    assertThat(getRemainingSeconds(grantLease())).isEqualTo(13);
-
-    large.recordResponse();
-
-    assertThat(getRemainingSeconds(grantLease())).isEqualTo(3);
-  }
-
-  @Test
   void leaseEndsWithTheCallersLeaseAndAtAShutdown() {
     sendReading();
     advanceSeconds(10);
-    var callerExpiry = new ClockTime(sender.readClock().clockId(), nowNanos + 1_000_000_000);
-    assertThat(
-            sender.grantLease(SHARD_WRITE, ADDRESS, 0, TIMEOUT, callerExpiry).getRemainingNanos())
+    var callerLease =
+        new LeaseGrant(7, new ClockTime(sender.readClock().clockId(), nowNanos + 1_000_000_000));
+    assertThat(sender.grantLease(SHARD_WRITE, ADDRESS, TIMEOUT, callerLease).getRemainingNanos())
         .isBetween(1L, 1_000_000_000L);
 
     sender.scheduleShutdown(Duration.ofSeconds(2));
-    assertThat(receiver.hasExpired(grantLease().getExpiry())).isFalse();
+    assertThat(receiver.received.hasExpired(grantLease().getGrant())).isFalse();
     advanceSeconds(2);
 
-    assertThat(receiver.hasExpired(grantLease().getExpiry())).isTrue();
+    assertThat(receiver.received.hasExpired(grantLease().getGrant())).isTrue();
     assertThat(sender.getTimeUntilAllEnd()).isZero();
   }
 
   @Test
   void renewalsOvertakeARoundTripThatExceedsTheLeaseAndEndWithTheAnswers() {
-    Lease lease = sender.grantLease(LEADER_WRITE, ADDRESS, 0, TIMEOUT, null);
+    Lease lease = sender.grantLease(LEADER_WRITE, ADDRESS, TIMEOUT, null);
     List<Runnable> responses = new ArrayList<>();
     var renewer =
         new LeaseRenewer(
-            sender,
-            ADDRESS,
             lease,
-            (_, callback) ->
+            (_, renewal, callback) ->
                 responses.add(
                     () -> {
-                      ClockTime reading = receiver.readClock();
+                      ClockTime reading = receiver.received.recordRenewal(renewal);
                       advanceSeconds(2);
                       callback.accept(reading);
                     }));
@@ -109,9 +96,9 @@ class RequestLeasesTest {
     advanceSeconds(2);
     responses.removeFirst().run();
     advanceSeconds(2);
-    assertThat(receiver.hasExpired(lease.getExpiry())).isFalse();
+    assertThat(receiver.received.hasExpired(lease.getGrant())).isFalse();
 
-    advanceSeconds(4);
+    advanceSeconds(12);
     renewer.renewIfDue();
 
     assertThat(responses).hasSize(1);
@@ -123,7 +110,7 @@ class RequestLeasesTest {
   }
 
   private Lease grantLease() {
-    return sender.grantLease(SHARD_WRITE, ADDRESS, 0, TIMEOUT, null);
+    return sender.grantLease(SHARD_WRITE, ADDRESS, TIMEOUT, null);
   }
 
   private void advanceSeconds(int seconds) {

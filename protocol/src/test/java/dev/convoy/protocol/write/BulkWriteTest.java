@@ -23,6 +23,8 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.TimeRangeSet;
 import dev.convoy.protocol.controller.following.Following;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.request.RequestLeases;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,6 +34,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +56,7 @@ class BulkWriteTest implements WriteHost {
   private List<ShardWrite> lastRequest = List.of();
   private BulkWrite bulk;
   private long nowNanos;
+  private final List<LeaseGrant> renewals = new ArrayList<>();
   private boolean isLeaseLost;
   private final RequestLeases leases = new RequestLeases(1, () -> nowNanos);
 
@@ -146,6 +150,19 @@ class BulkWriteTest implements WriteHost {
     advanceTime(Duration.ofSeconds(2));
     assertThat(completions).hasSize(1);
     assertThat(admission.admitWrite(getState(), write)).isInstanceOf(WriteAdmission.Refuse.class);
+  }
+
+  @Test
+  void delayedWriteIsAdmittedAfterARenewalThatOvertookIt() throws IOException {
+    startBulk(createItem(INDEX, "orders", "a"));
+    ShardWrite write = sentWrites.getLast().write;
+    var admission = new WriteAdmission(getState(), write.shardId(), 1, new StoredEvents(), leases);
+
+    advanceTime(Duration.ofSeconds(4));
+    assertThat(admission.admitWrite(getState(), write)).isInstanceOf(WriteAdmission.Refuse.class);
+    leases.received.recordRenewal(renewals.getLast());
+
+    assertThat(admission.admitWrite(getState(), write)).isInstanceOf(WriteAdmission.Validate.class);
   }
 
   @Test
@@ -417,6 +434,12 @@ class BulkWriteTest implements WriteHost {
   @Override
   public long getNowNanos() {
     return nowNanos;
+  }
+
+  @Override
+  public void sendRenewal(
+      String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback) {
+    renewals.add(renewal);
   }
 
   @Override

@@ -13,11 +13,11 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexOrigin;
-import dev.convoy.model.proto.LeaseRenewal;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.ForwardedWrite.Answered;
 import dev.convoy.protocol.write.ForwardedWrite.Lost;
@@ -224,13 +224,13 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
 
   @Override
   public void sendRenewal(
-      String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback) {
+      String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback) {
     renewals.add(callback);
   }
 
   @Override
   public void sendToLeader(
-      String address, Request request, LeaseRenewal lease, Consumer<Response> callback) {
+      String address, Request request, LeaseGrant lease, Consumer<Response> callback) {
     sentRequests.add(new SentRequest(address, request, callback));
   }
 

@@ -13,6 +13,8 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
@@ -31,6 +33,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates bulks in a cluster state of its own, whose primaries store nothing and accept every
@@ -106,6 +109,12 @@ public final class DryRunWriter implements WriteHost {
   @Override
   public RequestLeases getLeases() {
     return leases;
+  }
+
+  @Override
+  public void sendRenewal(
+      String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback) {
+    tasks.add(() -> callback.accept(null));
   }
 
   @Override

@@ -14,8 +14,8 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.model.proto.LeaderWriteResponse;
-import dev.convoy.model.proto.LeaseRenewal;
 import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ForwardedWrite;
 import dev.convoy.protocol.write.TargetRequirement;
@@ -34,13 +34,13 @@ public final class LeaderWriteCodec {
   public static byte[] encodeRequest(
       ClusterState state,
       ForwardedWrite.Request forwarded,
-      LeaseRenewal lease,
+      LeaseGrant lease,
       WriteOptions options) {
     LeaderWriteRequest.Builder request =
         LeaderWriteRequest.newBuilder()
             .setLeaderUuid(forwarded.leaderUuid())
             .setEpoch(forwarded.epoch())
-            .setLease(lease)
+            .setLease(lease.toProto())
             .setTimeoutMillis(options.timeout().toMillis())
             .setRefresh(options.refresh());
     if (options.forwardedCredential() != null) {

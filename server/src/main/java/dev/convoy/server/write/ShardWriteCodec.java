@@ -13,6 +13,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.WriteResult.Success;
 import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * request  = version, header length, header, sources
- * header   = count, (shard, term, request id, retry position, [check round, is shared], [count, item*])*, [lease expiry]
+ * header   = count, (shard, term, request id, retry position, [check round, is shared], [count, item*])*, [lease id, expiry]
  * item     = type and flags, [id], [if_seq_no, if_primary_term], [checked timestamp], [external version], [dynamic templates], source length
  * response = version, count, (COMMITTED* [branch] end count result* | RETRY possiblyLogged | FAILED error)*, [clock reading]
  * result   = SUCCESSOR | FAILURE error | REPETITION | outcome epoch term (end - seqNo) version
@@ -40,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  * the previous success with the next sequence number, which is the usual result. A repetition
  * equals the preceding failure. A branch is omitted if it equals the previous one, and the epoch
  * and term of a result are sent as their XOR with it. Branches and timestamps occur only from the
- * feature level {@code BRANCHES} on. Releases up to 0.4.0 neither send nor read the lease expiry
- * and the clock reading.
+ * feature level {@code BRANCHES} on. Releases up to 0.4.0 neither send nor read the lease and the
+ * clock reading.
  */
 final class ShardWriteCodec {
   private static final int VERSION = 2;
@@ -103,9 +104,10 @@ final class ShardWriteCodec {
         sourceBytes += item.sourceLength();
       }
     }
-    ClockTime leaseExpiry = writes.isEmpty() ? null : writes.getFirst().leaseExpiry();
-    if (leaseExpiry != null) {
-      writeTime(header, leaseExpiry);
+    LeaseGrant lease = writes.isEmpty() ? null : writes.getFirst().lease();
+    if (lease != null) {
+      header.writeLong(lease.leaseId());
+      writeTime(header, lease.expiry());
     }
     // The size is exact, so the backing array is the payload and the sources are copied once.
     var output = new ByteWriter(1 + Long.BYTES + header.length() + sourceBytes);
@@ -148,8 +150,8 @@ final class ShardWriteCodec {
       writes.add(new ShardWrite(shardId, term, requestId, retryFromSeqNo, checkRound, null, items));
     }
     if (header.remaining() > 0) {
-      ClockTime leaseExpiry = readTime(header);
-      writes.replaceAll(write -> write.withLeaseExpiry(leaseExpiry));
+      var lease = new LeaseGrant(header.readLong(), readTime(header));
+      writes.replaceAll(write -> write.withLease(lease));
     }
     return writes;
   }

@@ -16,6 +16,8 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
+import dev.convoy.protocol.request.LeaseRenewer;
 import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
@@ -54,7 +56,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,7 @@ public final class WriteCoordinator implements Closeable {
 
   private final MetadataService metadata;
   private final PrimarySender sender;
+  private final LeaseRenewer.Sender renewals;
   private final CoordinatorState sharedState;
   private final Executor workers;
   private final WriteStageTimers stages;
@@ -88,10 +90,12 @@ public final class WriteCoordinator implements Closeable {
       String nodeName,
       MetadataService metadata,
       PrimarySender sender,
+      LeaseRenewer.Sender renewals,
       HeapBudgets budgets,
       NodeExecutors executors) {
     this.metadata = metadata;
     this.sender = sender;
+    this.renewals = renewals;
     sharedState = new CoordinatorState(nodeName, new SecureRandom());
     maxStepBytes = Math.min(4 << 20, budgets.maxDocumentBytes);
     workers = executors.requestWorkers;
@@ -132,21 +136,21 @@ public final class WriteCoordinator implements Closeable {
    */
   public CompletableFuture<CheckpointToken> write(
       List<BulkItem> items, WriteOptions options, Executor executor, boolean wasLeader) {
-    return write(items, options, executor, wasLeader, () -> null);
+    return write(items, options, executor, wasLeader, null);
   }
 
-  /** Runs a forwarded request. See {@link WriteHost#getCallerExpiry}. */
+  /** Runs a forwarded request. See {@link WriteHost#getCallerLease}. */
   public CompletableFuture<CheckpointToken> write(
       List<BulkItem> items,
       WriteOptions options,
       Executor executor,
       boolean wasLeader,
-      Supplier<@Nullable ClockTime> callerExpiry) {
+      @Nullable LeaseGrant callerLease) {
     Map<String, Preparation> preparations =
         new TargetResolution(metadata.getState(), options).listPreparations(items);
     var write =
         new RunningWrite(
-            items, options, executor, wasLeader, callerExpiry, prepareTargets(preparations));
+            items, options, executor, wasLeader, callerLease, prepareTargets(preparations));
     requestCount.increment();
     runningWrites.add(write);
     progressChecks.start();
@@ -219,7 +223,7 @@ public final class WriteCoordinator implements Closeable {
     private final List<BulkItem> items;
     private final WriteOptions options;
     private final boolean wasLeader;
-    private final Supplier<@Nullable ClockTime> callerExpiry;
+    private final @Nullable LeaseGrant callerLease;
     private final BulkWrite bulk;
     private final long startDeadlineNanos;
     private final AtomicBoolean isCheckQueued = new AtomicBoolean();
@@ -230,12 +234,12 @@ public final class WriteCoordinator implements Closeable {
         WriteOptions options,
         Executor executor,
         boolean wasLeader,
-        Supplier<@Nullable ClockTime> callerExpiry,
+        @Nullable LeaseGrant callerLease,
         Map<String, CompletableFuture<?>> preconditions) {
       this.items = items;
       this.options = options;
       this.wasLeader = wasLeader;
-      this.callerExpiry = callerExpiry;
+      this.callerLease = callerLease;
       this.tasks = new RequestTasks(executor, completion);
       this.preconditions = preconditions;
       var request = new BulkWrite.Request(items, options, options.timeout(), maxStepBytes);
@@ -259,8 +263,15 @@ public final class WriteCoordinator implements Closeable {
     }
 
     @Override
-    public @Nullable ClockTime getCallerExpiry() {
-      return callerExpiry.get();
+    public @Nullable LeaseGrant getCallerLease() {
+      return callerLease;
+    }
+
+    @Override
+    public void sendRenewal(
+        String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback) {
+      renewals.sendRenewal(
+          address, renewal, reading -> tasks.submitTask(() -> callback.accept(reading)));
     }
 
     @Override

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.WriteItem;
-import dev.convoy.model.proto.LeaseRenewal;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ForwardedWrite;
 import java.time.Duration;
@@ -24,7 +25,7 @@ final class LeaderWriteCodecTest {
           LeaderWriteCodec.encodeRequest(
               ClusterState.EMPTY.apply(catalog.build()),
               new ForwardedWrite.Request("home", 1, List.of(new BulkItem(indexName, 0, delete))),
-              LeaseRenewal.getDefaultInstance(),
+              new LeaseGrant(1, ClockTime.UNKNOWN),
               new WriteOptions(Duration.ofSeconds(1), false, permittedName::equals));
 
       WriteOptions options = LeaderWriteCodec.decodeOptions(LeaderWriteCodec.parseRequest(payload));
@@ -40,7 +41,7 @@ final class LeaderWriteCodecTest {
         LeaderWriteCodec.encodeRequest(
             ClusterState.EMPTY,
             new ForwardedWrite.Request("home", 1, List.of(new BulkItem("parcels", -5, delete))),
-            LeaseRenewal.getDefaultInstance(),
+            new LeaseGrant(1, ClockTime.UNKNOWN),
             new WriteOptions(Duration.ofSeconds(1), false, _ -> true));
 
     assertThat(LeaderWriteCodec.decodeRequest(LeaderWriteCodec.parseRequest(payload)).items())

@@ -13,6 +13,7 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.WriteResult.Outcome;
 import dev.convoy.model.WriteResult.Success;
 import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.Mutations;
@@ -120,14 +121,14 @@ class ShardWriteCodecTest {
   }
 
   @Test
-  void leaseExpiryReachesEveryWriteWithoutANewVersion() {
+  void leaseReachesEveryWriteWithoutANewVersion() {
     byte[] payload =
         ShardWriteCodec.encodeRequest(
-            WRITES.stream().map(write -> write.withLeaseExpiry(TIME)).toList());
+            WRITES.stream().map(write -> write.withLease(new LeaseGrant(3, TIME))).toList());
 
     assertThat(ShardWriteCodec.decodeRequest(payload))
-        .map(ShardWrite::leaseExpiry)
-        .containsOnly(TIME);
+        .map(ShardWrite::lease)
+        .containsOnly(new LeaseGrant(3, TIME));
     assertThat(payload[0]).isEqualTo((byte) 2);
   }
 

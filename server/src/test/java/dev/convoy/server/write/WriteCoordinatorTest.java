@@ -60,6 +60,7 @@ class WriteCoordinatorTest {
             attempts.add(attempt);
             return attempt.response;
           },
+          (_, _, _) -> {},
           TestRuntime.createBudgets(),
           TestRuntime.createExecutors());
 
@@ -102,7 +103,7 @@ class WriteCoordinatorTest {
         .isEqualTo(
             new ShardWrite(
                     STREAM_SHARD, 2, silent.getWrite().requestId(), 7, silent.getWrite().items())
-                .withLeaseExpiry(requireNonNull(retry.getWrite().leaseExpiry())));
+                .withLease(requireNonNull(retry.getWrite().lease())));
     silent.answer(new ShardWriteResponse.Failed(ConvoyException.overloaded("late")));
     assertThat(completion).isNotDone();
     retry.commit(8);
@@ -367,6 +368,7 @@ class WriteCoordinatorTest {
         coordinator,
         metadata,
         unusedTransport,
+        (_, _, _) -> {},
         _ -> CompletableFuture.failedFuture(new TimeoutException()),
         TestRuntime.createBudgets().writeItems,
         TestRuntime.createExecutors());

@@ -6,12 +6,11 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.LeaderWriteRequest;
-import dev.convoy.model.proto.LeaseRenewal;
-import dev.convoy.model.proto.MonotonicTime;
 import dev.convoy.protocol.controller.catalog.Revocations;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.request.ClockTime;
-import dev.convoy.protocol.request.ReceivedLeases;
+import dev.convoy.protocol.request.LeaseGrant;
+import dev.convoy.protocol.request.LeaseRenewer;
 import dev.convoy.protocol.request.RequestLeases;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ForwardedWrite;
@@ -19,9 +18,7 @@ import dev.convoy.protocol.write.ForwardedWrite.Response;
 import dev.convoy.protocol.write.TargetResolution;
 import dev.convoy.protocol.write.WriteAccess;
 import dev.convoy.server.http.RestErrors;
-import dev.convoy.server.metadata.client.Async;
 import dev.convoy.server.metadata.client.CatalogBarrier;
-import dev.convoy.server.metadata.client.MetadataCodec;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.runtime.OnDemandTimer;
@@ -68,7 +65,7 @@ public final class LeaderForwarder {
   private final MemoryBudget budget;
   private final NodeExecutors executors;
   private final RequestLeases leases;
-  private final ReceivedLeases receivedLeases = new ReceivedLeases();
+  private final LeaseRenewer.Sender renewals;
   private final OnDemandTimer progressChecks;
   private final LongAdder forwardedCount = new LongAdder();
 
@@ -79,12 +76,14 @@ public final class LeaderForwarder {
       WriteCoordinator coordinator,
       MetadataService metadata,
       Transport transport,
+      LeaseRenewer.Sender renewals,
       Function<CheckpointToken, CompletableFuture<?>> refresher,
       MemoryBudget budget,
       NodeExecutors executors) {
     this.coordinator = coordinator;
     this.metadata = metadata;
     this.transport = transport;
+    this.renewals = renewals;
     this.refresher = refresher;
     this.budget = budget;
     this.executors = executors;
@@ -97,7 +96,6 @@ public final class LeaderForwarder {
             checkProgress,
             () -> !runningForwards.isEmpty());
     metadata.addListener((_, _) -> checkProgress.run());
-    transport.registerRequestHandler(Action.LEASE_RENEWAL, (_, payload) -> handleRenewal(payload));
     transport.registerRequestHandler(Action.LEADER_WRITE, (_, payload) -> handleRequest(payload));
   }
 
@@ -238,28 +236,11 @@ public final class LeaderForwarder {
                     request ->
                         runWithReservation(
                             (long) request.getItemsCount() * WriteEndpoints.ITEM_OVERHEAD_BYTES,
-                            () -> writeUnderLease(request))));
+                            () -> writeForwarded(request))));
   }
 
-  private CompletableFuture<byte[]> handleRenewal(byte[] payload) {
-    LeaseRenewal renewal = MetadataCodec.parse(LeaseRenewal.parser(), payload);
-    receivedLeases.renewLease(renewal.getLeaseId(), ClockTime.fromProto(renewal.getExpiry()));
-    return CompletableFuture.completedFuture(leases.readClock().toProto().toByteArray());
-  }
-
-  private CompletableFuture<byte[]> writeUnderLease(LeaderWriteRequest request) {
-    if (!request.hasLease()) {
-      return writeForwarded(request, () -> null);
-    }
-    long leaseId = request.getLease().getLeaseId();
-    receivedLeases.addLease(leaseId, ClockTime.fromProto(request.getLease().getExpiry()));
-    return CompletableFuture.completedFuture(request)
-        .thenCompose(_ -> writeForwarded(request, () -> receivedLeases.getExpiry(leaseId)))
-        .whenComplete((_, _) -> receivedLeases.removeLease(leaseId));
-  }
-
-  private CompletableFuture<byte[]> writeForwarded(
-      LeaderWriteRequest request, Supplier<@Nullable ClockTime> leaseExpiry) {
+  private CompletableFuture<byte[]> writeForwarded(LeaderWriteRequest request) {
+    LeaseGrant lease = request.hasLease() ? LeaseGrant.fromProto(request.getLease()) : null;
     ForwardedWrite.Request forwarded = LeaderWriteCodec.decodeRequest(request);
     List<BulkItem> items = forwarded.items();
     WriteOptions options = LeaderWriteCodec.decodeOptions(request);
@@ -281,7 +262,7 @@ public final class LeaderForwarder {
                   options,
                   executors.requestWorkers,
                   Leadership.isLeader(state.cluster()),
-                  leaseExpiry);
+                  lease);
             })
         .thenCompose(token -> refreshIfRequested(items, token, options, executors.requestWorkers))
         .thenApplyAsync(
@@ -352,20 +333,16 @@ public final class LeaderForwarder {
 
     @Override
     public void sendRenewal(
-        String address, LeaseRenewal renewal, Consumer<@Nullable ClockTime> callback) {
-      Async.addCallbacks(
-          transport
-              .request(address, Action.LEASE_RENEWAL, renewal.toByteArray(), getResponseTimeout())
-              .thenApply(bytes -> MetadataCodec.parse(MonotonicTime.parser(), bytes)),
-          reading -> tasks.submitTask(() -> callback.accept(ClockTime.fromProto(reading))),
-          _ -> tasks.submitTask(() -> callback.accept(null)));
+        String address, LeaseGrant renewal, Consumer<@Nullable ClockTime> callback) {
+      renewals.sendRenewal(
+          address, renewal, reading -> tasks.submitTask(() -> callback.accept(reading)));
     }
 
     @Override
     public void sendToLeader(
         String address,
         ForwardedWrite.Request request,
-        LeaseRenewal lease,
+        LeaseGrant lease,
         Consumer<Response> callback) {
       byte[] payload = LeaderWriteCodec.encodeRequest(getState(), request, lease, options);
       deliverResponse(

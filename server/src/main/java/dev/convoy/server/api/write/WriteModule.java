@@ -9,6 +9,7 @@ import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.write.PreparingSender;
 import dev.convoy.server.write.RelayingSender;
+import dev.convoy.server.write.RenewalTransport;
 import dev.convoy.server.write.TakeoverWarmUp;
 import dev.convoy.server.write.TimeRangeReporter;
 import dev.convoy.server.write.WriteCoordinator;
@@ -55,10 +56,12 @@ public final class WriteModule implements Closeable {
             executors);
     preparingSender =
         new PreparingSender(nodeName, sender, transport, metadata::getState, budgets, executors);
-    coordinator = new WriteCoordinator(nodeName, metadata, preparingSender, budgets, executors);
+    var renewals = new RenewalTransport(transport, metadata.getRequestLeases().received);
+    coordinator =
+        new WriteCoordinator(nodeName, metadata, preparingSender, renewals, budgets, executors);
     forwarder =
         new LeaderForwarder(
-            coordinator, metadata, transport, refresher, budgets.writeItems, executors);
+            coordinator, metadata, transport, renewals, refresher, budgets.writeItems, executors);
     endpoints = new WriteEndpoints(coordinator, forwarder, budgets, executors.getWriteStages());
     reporter = new TimeRangeReporter(nodeName, metadata, shards, executors);
     takeoverWarmUp = new TakeoverWarmUp(metadata, shards, executors);

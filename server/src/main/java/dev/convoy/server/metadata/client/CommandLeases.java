@@ -19,7 +19,6 @@ public final class CommandLeases {
   private final CommandRequest request;
   private final UnansweredRequests unansweredRequests = new UnansweredRequests();
   private RequestLeases.@Nullable Lease lease;
-  private String address = "";
 
   public CommandLeases(RequestLeases leases, CommandRequest request) {
     this.leases = leases;
@@ -31,19 +30,16 @@ public final class CommandLeases {
     if (!request.hasPromotion() && !CatalogLeases.isUserChange(request.getCommand())) {
       return request.toByteArray();
     }
-    address = controllerAddress;
-    lease = leases.grantLease(RequestLeases.Kind.COMMAND, address, 0, timeout, null);
+    lease = leases.grantLease(RequestLeases.Kind.COMMAND, controllerAddress, timeout, null);
     unansweredRequests.addRequest(lease);
-    return request.toBuilder().setLeaseExpiry(lease.getExpiry().toProto()).build().toByteArray();
+    return request.toBuilder().setLease(lease.getGrant().toProto()).build().toByteArray();
   }
 
   /** Returns false if the controller has refused the attempt's lease, so that it is repeated. */
   public boolean acceptResult(CommandResult result) {
-    if (result.hasLeaseRefusedAt()) {
-      leases.recordReading(address, ClockTime.fromProto(result.getLeaseRefusedAt()));
-      if (lease != null) {
-        lease.recordResponse();
-      }
+    if (lease != null && result.hasLeaseRefusedAt()) {
+      lease.recordReading(ClockTime.fromProto(result.getLeaseRefusedAt()));
+      lease.recordResponse();
     }
     finishAttempt(true);
     return !result.hasLeaseRefusedAt();

@@ -18,7 +18,7 @@ import dev.convoy.protocol.failover.DeletionBarrier;
 import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.LeadershipConfirmation;
 import dev.convoy.protocol.replication.CopyStatus;
-import dev.convoy.protocol.request.ClockTime;
+import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.server.metadata.client.Async;
 import java.io.Closeable;
 import java.util.OptionalLong;
@@ -89,8 +89,8 @@ public final class LeaderSession implements Closeable {
   }
 
   private boolean hasExpired(CommandRequest request) {
-    return request.hasLeaseExpiry()
-        && context.requestLeases().hasExpired(ClockTime.fromProto(request.getLeaseExpiry()));
+    return request.hasLease()
+        && context.requestLeases().received.hasExpired(LeaseGrant.fromProto(request.getLease()));
   }
 
   private CommandResult createLeaseRefusal() {
