@@ -21,7 +21,7 @@ which is the tolerance of all leases for clock rates. A clock's id changes at a 
 | Forwarded write | 1 s | Yes | The leader sends no attempt until a renewal | In every response |
 | Command | 5 s | No | Refused and repeated | In the refusal |
 
-A first lease grows by twice the slowest response of the last 10 s. A renewal is due after half of a lease, and lasts 1 s plus three of its round trips. It takes another connection than the write,
+A first lease grows by twice the time of the latest response, unless that is 10 s old. A renewal is due after half of a lease, and lasts 1 s plus three of its round trips. It takes another connection than the write,
 and the receiver keeps one that arrives first. Only one is outstanding, so the lease of a silent node ends before its connection times out. No lease exceeds the sender's timeout.
 A stopping node ends its leases with its 5 s for requests in progress, and sends its 503s after that.
 
@@ -32,7 +32,8 @@ A stopping node ends its leases with its 5 s for requests in progress, and sends
 | The whole `timeout` as the deadline | Nothing is ever sent twice, but a follower's 503 would take 75 s instead of 5 s, a cut-off node's 60 s, and a stop as long |
 | The receiver asks whether the sender still waits | It needs a connection in the other direction, which a relayed write lacks. The answer ages in the queue too, so it needs the same lease |
 | Repeating a forwarded write instead of renewing it | The leader could not recognize the items that it has logged, and a takeover there outlasts a short lease |
-| Repeating a shard write instead of renewing it, with a lease that grows by 1 s per 4 MiB in flight | Built first. Ten bulks of 1 MB over a 4 Mbit/s link took 17.6 s instead of 10.4 s (one run each), because most were sent twice |
+| Repeating a shard write instead of renewing it, with a lease that grows by 1 s per 4 MiB in flight | Built first. Ten bulks of 1 MB over a 4 Mbit/s link took 17.6 s instead of 10.4 s (one run each), because most were sent twice. With renewals they take 10.4 s |
+| Growing a lease by the slowest recent response | One response of 1.2 s delayed a follower's next 503 to 3.5 s. Renewals cover an outlier |
 | A UUID in `delete_stream` | It covers one command, and not templates, policies, aliases or keys |
 | A fence per client or document | A retry can come through any node of any region, and carries no identity |
 | Shortening the expiry by 5% of the reading's age | A follower that writes every 20 s would pay a round trip between regions for each write |

@@ -96,9 +96,7 @@ public final class RequestLeases {
     public void recordResponse() {
       synchronized (RequestLeases.this) {
         long nowNanos = clock.getAsLong();
-        if (nowNanos - startNanos >= receiver.getSlowestResponseNanos(kind, nowNanos)) {
-          receiver.slowestResponses.put(kind, new ResponseTime(nowNanos - startNanos, nowNanos));
-        }
+        receiver.lastResponses.put(kind, new ResponseTime(nowNanos - startNanos, nowNanos));
       }
     }
 
@@ -128,7 +126,7 @@ public final class RequestLeases {
 
   private static final class Receiver {
     final String address;
-    final Map<Kind, ResponseTime> slowestResponses = new EnumMap<>(Kind.class);
+    final Map<Kind, ResponseTime> lastResponses = new EnumMap<>(Kind.class);
     @Nullable ClockTime reading;
 
     /** When {@link #reading} arrived. */
@@ -138,10 +136,10 @@ public final class RequestLeases {
       this.address = address;
     }
 
-    long getSlowestResponseNanos(Kind kind, long nowNanos) {
-      ResponseTime slowest = slowestResponses.get(kind);
-      return slowest != null && nowNanos - slowest.atNanos < RESPONSE_TIME_WINDOW_NANOS
-          ? slowest.durationNanos
+    long getLastResponseNanos(Kind kind, long nowNanos) {
+      ResponseTime last = lastResponses.get(kind);
+      return last != null && nowNanos - last.atNanos < RESPONSE_TIME_WINDOW_NANOS
+          ? last.durationNanos
           : 0;
     }
   }
@@ -189,8 +187,8 @@ public final class RequestLeases {
       Kind kind, String address, Duration timeout, @Nullable LeaseGrant callerLease) {
     Receiver receiver = receivers.computeIfAbsent(address, Receiver::new);
     var lease = new Lease(kind, receiver, timeout.toNanos(), callerLease);
-    long slowestNanos = receiver.getSlowestResponseNanos(kind, lease.startNanos);
-    extendLease(lease, kind.minDurationNanos + 2 * slowestNanos);
+    long responseNanos = receiver.getLastResponseNanos(kind, lease.startNanos);
+    extendLease(lease, kind.minDurationNanos + 2 * responseNanos);
     return lease;
   }
 
