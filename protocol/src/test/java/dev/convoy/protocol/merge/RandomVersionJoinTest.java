@@ -192,7 +192,8 @@ class RandomVersionJoinTest {
 
     History(SplittableRandom random) {
       this.random = random;
-      deleteVersions = random.nextInt() & random.nextInt();
+      int mask = random.nextInt();
+      deleteVersions = mask & random.nextInt();
       for (int epoch = 1; epoch <= LEADER_COUNT; epoch++) {
         Holder leader = states.get(random.nextInt(states.size()));
         for (int seqNo = 0, count = random.nextInt(6); seqNo < count; seqNo++) {
