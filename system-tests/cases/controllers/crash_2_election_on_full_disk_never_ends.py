@@ -67,7 +67,13 @@ def run_scenario(options: argparse.Namespace, is_kill: bool) -> tuple[bool, str]
                 node.set_fault("enospc", "create", 0, "raft-meta.tmp")
             leader.stop()
         port = followers[0].port
-        seconds = wait_until(lambda: write_events(port, "ev-0", [EVENT_COUNT], timeout=3), LIVENESS_SECONDS)
+
+        def is_taking_changes() -> bool:
+            # A write alone can succeed on the leases of the former Raft leader.
+            status = send_request(port, "PUT", "/_component_template/probe", {"template": {}}, timeout=10)[0]
+            return status == 200 and bool(write_events(port, "ev-0", [EVENT_COUNT], timeout=3))
+
+        seconds = wait_until(is_taking_changes, LIVENESS_SECONDS)
         for node in nodes:
             for line in [line for line in node.read_new_log() if " ERROR " in line][:2]:
                 log_message(node.name, line)

@@ -4,7 +4,7 @@ Three controllers run with a limit of 1,024 descriptors. Clients hold more idle 
 The Raft leader pauses now and then, which starts an election. Then the clients disconnect. No file was damaged, so no controller
 may have discarded its log, and the cluster must answer again. Nodes that exit are restarted.
 
---control holds only 500 connections.
+This case depends on timing. --control holds only 500 connections.
 """
 from __future__ import annotations
 
@@ -93,7 +93,7 @@ def run_scenario(options: argparse.Namespace) -> tuple[bool, str]:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--control", action="store_true")
-    parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--seconds", type=int, default=90)
     parser.add_argument("--rate", type=float, default=4, help="connections that each client replaces per second")
     arguments = parser.parse_args()
     run_case(lambda: run_scenario(arguments))
