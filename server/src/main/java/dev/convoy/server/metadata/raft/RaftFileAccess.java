@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RaftFileAccess {
   /** A file could be opened, but not read, as with a bad sector. */
   static final class UnreadableFileException extends IOException {
-    UnreadableFileException(Path file, IOException cause) {
+    UnreadableFileException(Path file, Exception cause) {
       super("cannot read " + file + ": " + cause.getMessage(), cause);
     }
   }
@@ -44,7 +44,7 @@ final class RaftFileAccess {
     } catch (NotDirectoryException _) {
       throw new CorruptDataException(directory + " is not a directory");
     } catch (DirectoryIteratorException failure) {
-      throw new UnreadableFileException(directory, failure.getCause());
+      throw new UnreadableFileException(directory, failure);
     }
     return matches;
   }
