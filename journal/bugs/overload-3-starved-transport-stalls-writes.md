@@ -12,3 +12,5 @@ Status: suspected
 - **Why it is still listed.** That reproduction has the transport alone. No whole region has been shown to keep acknowledging under such an overload, and a bulk still waits for a saturated primary.
   In the [fifth run on many machines](../where-the-time-goes.md) a promoted follower kept its rate, but it had twice the cores and was not overloaded.
 - **Tests.** `HandshakeExecutorTest`, `TransportSecurityTest.verifiesCertificatesOutsideTheIoThreads`, `NettyTransportTest.backsOffFromFailedHandshakesUntilThePeerConnects` and `ImpairmentDetectorTest.busyNodeThatAFewNodesMissIsImpairedAlone`.
+- **Measured** by a model tester, once each, with 600 search clients, one core per follower and 6 generations: a takeover of 59.6 s against 24.4 s without searches, and 370 events/s against 1,180.
+- **Test.** `system-tests/cases/overload/overload_3_searches_starve_writes.py`, which passes narrowly. It needs cores of its own, so it runs only with `CONVOY_IDLE_MACHINE=1`.
