@@ -1,6 +1,6 @@
 # archive-1: after a second restore from one backup, a snapshot is listed twice and cannot be restored
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fix of [admin-2](admin-2-restored-cluster-abandons-its-snapshots.md), on real processes. Kind: an intact backup is refused, and a wrong listing.
   It takes the runbook for a restored region twice, with a backup from before the first restore.
@@ -10,7 +10,8 @@ Status: open
   The deletion of a twice-listed snapshot is acknowledged and removes its objects, but one entry stays `SUCCESS`.
 - **Cause.** An adoption leaves the former directory's catalog as it was. `FormerCatalogs` adopts that outdated catalog although another one names it in `adopted_catalogs`,
   and `RepositoryReader.listSnapshots` adds the entries of every adopter.
-- **Suggested fix.** List each snapshot id once. Omit an adopted entry whose root no longer exists, in the listing and in an adoption; that costs one listing of the former `roots/`.
-- **Same mistake.** A catalog that is rebuilt from its roots forgets its adoptions. One corrupt catalog of a restored cluster brought a deleted snapshot back in the same way, and the next deletion got 503.
-  By reading, the loss of a former directory's catalog voids the adoption, so that its snapshots are again neither expired nor counted.
+- **Fix.** A listing has each root once. In a former directory, an entry counts only while its root exists, both in a listing and in an adoption. That also covers a rebuilt catalog, which has forgotten its adoptions.
+  A former directory that loses its catalog stays adopted.
+- **Cost.** One more listing per former directory in each request and operation.
+- **Test.** `RepositoryAttemptTest.secondRestoreOfABackupListsEachRemainingSnapshotOnce`
 - **Script.** `system-tests/cases/snapshots/archive_1_second_restore_lists_snapshot_twice.py`

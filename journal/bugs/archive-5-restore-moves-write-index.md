@@ -1,6 +1,6 @@
 # archive-5: a restore gives an alias's writes to another member
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fix of [lead-5](lead-5-restore-stops-alias-writes.md), on real processes. Kind: wrong answers, in plain use. Release 0.4.0 passes the script.
 - **Promise.** A restore keeps aliases, and `is_write_index` unless another member has `true` (snapshots.md).
@@ -9,6 +9,9 @@ Status: open
   An alias without a write index, which had refused writes, took them after all six.
 - **Cause.** Each index is published by itself. When the second unflagged member joins, `Aliases.addRestoredTarget` flags the first, as the only member that had the writes.
   The real write index comes later, and finds that another member has `true`.
-- **Suggested fix.** Do not flag an only member that was itself restored from the same snapshot; it needs to be recognized also across several requests. Or record in each source whether its alias had another write index, or none.
-- **Same mistake, by reading.** Undeleting the members one after another.
+- **Fix.** An only member gets the flag only if it cannot have shared the alias with the restored source: it is that source's own stream, or the source had the alias alone (`unshared_aliases`).
+  After an undelete, a member that was itself restored does not count, because the last of several deleted members had the alias alone. Otherwise the alias regains its former flags.
+- **Rejected.** `is_write_index: false` on a member that returns first would change the restored alias. Sparing only restored members would still flag one that was never deleted.
+- **What remains.** An alias that had several members, and now has one new member without a flag, loses its write index when a former member returns. So does one whose source is from 0.4.0.
+- **Tests.** `RestoresTest.undeletedMembersGiveTheirAliasItsFormerFlags`, `RestoresTest.undeleteLeavesTheWritesWithTheMemberThatHasReplacedIt`
 - **Script.** `system-tests/cases/snapshots/archive_5_restore_moves_write_index.py`

@@ -96,6 +96,14 @@ public record DeletedSnapshot(List<DetachedIndex> indices) {
         .build();
   }
 
+  /** Returns what a snapshot keeps of the values that merges could not index in {@code index}. */
+  public static List<String> listUnindexedPaths(ClusterState state, IndexInfo index) {
+    return state.cluster().getLeadership().getUnindexedValuesList().stream()
+        .filter(entry -> entry.getIndexUuid() == index.getUuid())
+        .flatMap(entry -> entry.getPathsList().stream())
+        .toList();
+  }
+
   /** Returns the name of a snapshot of {@code deletedName}, whose last index has {@code uuid}. */
   public static String formatName(String deletedName, long uuid) {
     return deletedName + "-" + ShardId.formatUuid(uuid);

@@ -89,6 +89,7 @@ public record StoredSnapshot(MetadataDelta root) {
         DetachedIndex.Builder detached =
             DetachedIndex.newBuilder()
                 .setIndex(index)
+                .addAllUnindexedPaths(DeletedSnapshot.listUnindexedPaths(state, index))
                 .setSnapshot(creation.getName())
                 .setPosition(position)
                 .setIndexCount(indices.size())

@@ -4,7 +4,7 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.proto.RepositoryCatalog;
 import dev.convoy.model.proto.SnapshotEntry;
-import dev.convoy.protocol.snapshot.RepositoryRules;
+import dev.convoy.protocol.store.ObjectKey;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a cluster has written into a repository under earlier UUIDs. Its own catalog adopts those
@@ -28,7 +29,12 @@ import java.util.TreeSet;
  * another catalog afterwards has a running writer, and is left alone from then on.
  */
 final class FormerCatalogs {
+  private final String writerDirectory;
   private final RepositoryCatalog own;
+
+  /** The roots in the former directories. An adopter deletes those, and leaves their catalogs. */
+  private final Set<String> rootKeys = new HashSet<>();
+
   private final SortedSet<String> directories = new TreeSet<>();
 
   /** The adoptions of the cluster's own catalog and of the former ones. */
@@ -40,7 +46,7 @@ final class FormerCatalogs {
   /** The readable catalogs that await their adoption, by directory. */
   private final NavigableMap<String, RepositoryReader.Catalog> pendingCatalogs = new TreeMap<>();
 
-  /** Blocks. An adopted directory costs one listing. */
+  /** Blocks. An adopted directory costs two listings. */
   FormerCatalogs(
       RepositoryReader reader,
       String writerDirectory,
@@ -68,11 +74,21 @@ final class FormerCatalogs {
     }
     pendingCatalogs.keySet().removeAll(adoptedKeys.keySet());
     for (Map.Entry<String, String> adopted : adoptedKeys.entrySet()) {
-      if (!Objects.toString(reader.findLatestCatalogKey(adopted.getKey()), "")
-          .equals(adopted.getValue())) {
+      if (isAdoptionVoid(adopted.getValue(), reader.findLatestCatalogKey(adopted.getKey()))) {
         voidDirectories.add(adopted.getKey());
       }
     }
+    for (String directory : directories) {
+      if (!voidDirectories.contains(directory)) {
+        rootKeys.addAll(reader.listRootKeys(directory));
+      }
+    }
+    this.writerDirectory = writerDirectory;
+  }
+
+  /** The loss of a directory's catalog is no sign of a writer. */
+  static boolean isAdoptionVoid(String adoptedKey, @Nullable ObjectKey latestKey) {
+    return latestKey != null && !latestKey.toString().equals(adoptedKey);
   }
 
   /** Returns whether {@code directory} is the cluster's, if it may adopt snapshots. */
@@ -122,7 +138,8 @@ final class FormerCatalogs {
     snapshots.addAll(own.getSnapshotsList());
     snapshots.removeIf(
         snapshot ->
-            voidDirectories.contains(RepositoryRules.getWriterDirectory(snapshot.getRootKey())));
+            !snapshot.getRootKey().startsWith(writerDirectory)
+                && !rootKeys.contains(snapshot.getRootKey()));
     return extended.clearSnapshots().addAllSnapshots(snapshots).build();
   }
 }

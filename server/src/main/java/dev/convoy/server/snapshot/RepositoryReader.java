@@ -24,7 +24,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -64,36 +63,59 @@ public record RepositoryReader(CommitRepository objects) {
         failures.put(writerDirectory, String.valueOf(failure.getMessage()));
       }
     }
-    // An adopted directory's snapshots are those of its adopter, unless it has been written since.
+    return new Listing(mergeCatalogs(cluster, catalogs), failures);
+  }
+
+  /**
+   * An adopted directory's snapshots are those of its adopters, unless it has been written since.
+   * Several restores of one backup can each have adopted it, and each deletes only the roots.
+   */
+  private List<SnapshotEntry> mergeCatalogs(ClusterInfo cluster, Map<String, Catalog> catalogs)
+      throws IOException {
     Set<String> adoptedDirectories = new HashSet<>();
+    for (Catalog adopter : catalogs.values()) {
+      adopter
+          .content()
+          .getAdoptedCatalogsMap()
+          .forEach(
+              (directory, key) -> {
+                Catalog adopted = catalogs.get(directory);
+                if (adopted != null && !FormerCatalogs.isAdoptionVoid(key, adopted.key())) {
+                  adoptedDirectories.add(directory);
+                }
+              });
+    }
+    // A catalog that was rebuilt has forgotten its adoptions until the cluster's next operation.
+    Set<String> formerDirectories =
+        RepositoryRules.listFormerDirectories(cluster, SnapshotRepository.getDefaultInstance());
+    formerDirectories.addAll(adoptedDirectories);
+    Set<String> formerRoots = new HashSet<>();
+    for (String directory : formerDirectories) {
+      formerRoots.addAll(listRootKeys(directory));
+    }
+    Map<String, SnapshotEntry> snapshotsByRoot = new LinkedHashMap<>();
     catalogs.forEach(
-        (_, catalog) ->
-            catalog
-                .content()
-                .getAdoptedCatalogsMap()
-                .forEach(
-                    (directory, key) -> {
-                      Catalog adopted = catalogs.get(directory);
-                      if (adopted != null && Objects.toString(adopted.key(), "").equals(key)) {
-                        adoptedDirectories.add(directory);
-                      }
-                    }));
-    return new Listing(
-        catalogs.entrySet().stream()
-            .filter(entry -> !adoptedDirectories.contains(entry.getKey()))
-            .flatMap(
-                entry ->
-                    entry.getValue().content().getSnapshotsList().stream()
-                        .filter(
-                            snapshot -> {
-                              String directory =
-                                  RepositoryRules.getWriterDirectory(snapshot.getRootKey());
-                              return directory.equals(entry.getKey())
-                                  || adoptedDirectories.contains(directory);
-                            }))
-            .sorted(Comparator.comparingLong(SnapshotEntry::getStartMillis))
-            .toList(),
-        failures);
+        (writerDirectory, catalog) -> {
+          for (SnapshotEntry snapshot : catalog.content().getSnapshotsList()) {
+            String directory = RepositoryRules.getWriterDirectory(snapshot.getRootKey());
+            if (!adoptedDirectories.contains(writerDirectory)
+                && (directory.equals(writerDirectory) || adoptedDirectories.contains(directory))
+                && (!formerDirectories.contains(directory)
+                    || formerRoots.contains(snapshot.getRootKey()))) {
+              snapshotsByRoot.put(snapshot.getRootKey(), snapshot);
+            }
+          }
+        });
+    return snapshotsByRoot.values().stream()
+        .sorted(Comparator.comparingLong(SnapshotEntry::getStartMillis))
+        .toList();
+  }
+
+  Set<String> listRootKeys(String writerDirectory) throws IOException {
+    return objects
+        .getStore()
+        .listObjects(RepositoryRules.formatRootDirectory(writerDirectory))
+        .keySet();
   }
 
   /**

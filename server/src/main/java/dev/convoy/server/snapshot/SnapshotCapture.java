@@ -17,6 +17,7 @@ import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.ReadAdmission;
+import dev.convoy.protocol.read.SplitNames;
 import dev.convoy.protocol.snapshot.RepositoryRules;
 import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.protocol.store.ObjectKey;
@@ -99,7 +100,20 @@ final class SnapshotCapture implements RepositoryAttempt.Capture {
       throws IOException, InterruptedException {
     ClusterState first = waitForCatalog(startNanos);
     Set<ShardId> shardIds = new HashSet<>();
-    for (IndexInfo index : IndexSelection.selectForCreation(first, creation)) {
+    List<IndexInfo> indices = IndexSelection.selectForCreation(first, creation);
+    String omission =
+        new SplitNames(first)
+            .findOmission(
+                () ->
+                    indices.stream().map(ClusterState::getAccessName).collect(Collectors.toSet()));
+    if (omission != null && !creation.getAllowsPartial()) {
+      // Only an operator ends this, so the snapshot does not wait.
+      throw ConvoyException.illegalArgument(
+          "the snapshot would lack acknowledged writes, because %s; add those to [indices], or set [partial]"
+              .formatted(omission));
+    }
+    isPartial |= omission != null;
+    for (IndexInfo index : indices) {
       IntStream.range(0, index.getShardCount())
           .forEach(shard -> shardIds.add(new ShardId(index.getUuid(), shard)));
     }

@@ -325,6 +325,36 @@ class RepositoryAttemptTest {
     checkSnapshots();
   }
 
+  @Test
+  void secondRestoreOfABackupListsEachRemainingSnapshotOnce() throws Exception {
+    createSnapshot();
+    createSnapshot();
+    Controller backup = controller;
+    String originalUuid = backup.getState().cluster().getUuid();
+    for (String uuid : List.of("second", "third")) {
+      controller = backup;
+      updateCluster(
+          cluster ->
+              cluster
+                  .setUuid(uuid)
+                  .putSettings(StoreOwnership.OWNER_SETTING, uuid)
+                  .getBootBuilder()
+                  .setOriginalUuid(originalUuid));
+      startOperation(
+          StartOperation.newBuilder()
+              .setRemoval(
+                  SnapshotRemoval.newBuilder()
+                      .addSnapshotIds(uuid.equals("second") ? 1 : 0)
+                      .setScansAll(true)));
+      finishOperation();
+
+      assertThat(getRepository().hasLastFailure()).isFalse();
+      assertThat(listSnapshots()).map(SnapshotEntry::getId).containsExactly(2L);
+    }
+    objects.put(getRepository().getCatalogKey(), new byte[1]);
+    assertThat(listSnapshots()).map(SnapshotEntry::getId).containsExactly(2L);
+  }
+
   private void updateCluster(Consumer<ClusterInfo.Builder> change) {
     ClusterState state = controller.getState();
     MetadataDelta.Builder delta =

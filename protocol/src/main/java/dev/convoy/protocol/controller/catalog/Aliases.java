@@ -220,35 +220,33 @@ public final class Aliases {
   public static Map<String, DetachedIndex> describeMemberships(ClusterState state) {
     Map<String, DetachedIndex> memberships = new HashMap<>();
     for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
-      readMembers(alias)
-          .forEach(
-              (target, flag) -> {
-                DetachedIndex.Builder membership =
-                    memberships.getOrDefault(target, DetachedIndex.getDefaultInstance()).toBuilder()
-                        .addAliases(alias.getName());
-                if (flag != null) {
-                  membership.putWriteFlags(alias.getName(), flag);
-                }
-                memberships.put(target, membership.build());
-              });
+      SortedMap<String, @Nullable Boolean> members = readMembers(alias);
+      members.forEach(
+          (target, flag) -> {
+            DetachedIndex.Builder membership =
+                memberships.getOrDefault(target, DetachedIndex.getDefaultInstance()).toBuilder()
+                    .addAliases(alias.getName());
+            if (flag != null) {
+              membership.putWriteFlags(alias.getName(), flag);
+            }
+            if (members.size() == 1) {
+              membership.addUnsharedAliases(alias.getName());
+            }
+            memberships.put(target, membership.build());
+          });
     }
     return memberships;
   }
 
   /**
    * Adds a restored {@code target} with the {@code is_write_index} of its source. If another member
-   * has {@code true}, that one keeps the writes. So does an only member, unless {@code target} has
-   * {@code true}.
+   * has {@code true}, that one keeps the writes.
    */
   public static void addRestoredTarget(
       Transaction transaction, String name, String target, @Nullable Boolean flag) {
     Resource alias = transaction.getState().findResource(Resource.Kind.ALIAS, name);
     boolean hasWriteTarget = alias != null && !listFlaggedTargets(alias).isEmpty();
-    String writeTarget = findWriteTarget(transaction.getState(), name);
     addTarget(transaction, name, target);
-    if (writeTarget != null && !Boolean.TRUE.equals(flag) && !writeTarget.equals(target)) {
-      setWriteTarget(transaction, name, writeTarget);
-    }
     if (flag != null) {
       setWriteFlag(
           transaction.getState(), name, target, flag && !hasWriteTarget, transaction::putResource);

@@ -227,7 +227,12 @@ public final class DeletedIndices {
             .getOrDefault(target, DetachedIndex.getDefaultInstance()));
     for (int position = 0; position < indices.size(); position++) {
       IndexInfo index = indices.get(position);
-      DetachedIndex.Builder detached = common.clone().setIndex(index).setPosition(position);
+      DetachedIndex.Builder detached =
+          common
+              .clone()
+              .setIndex(index)
+              .addAllUnindexedPaths(DeletedSnapshot.listUnindexedPaths(state, index))
+              .setPosition(position);
       detached
           .getDeletionBuilder()
           .setWallMillis(transaction.getNowMillis())

@@ -5,6 +5,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RetryWindowInfo;
@@ -23,8 +24,10 @@ import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.merge.IndexRenames;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.merge.RestoredConflicts;
+import dev.convoy.protocol.controller.merge.UnindexedPaths;
 import dev.convoy.protocol.controller.placement.ShardReconciler;
 import dev.convoy.protocol.controller.state.Transaction;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -61,6 +64,14 @@ public final class RestoredIndices {
         Indices.add(transaction, index, previous);
       }
       transaction.removeDetachedIndex(index.getUuid());
+      Command unindexed =
+          UnindexedPaths.findMissingCommand(
+              transaction.getCluster(),
+              index.getUuid(),
+              Set.copyOf(target.getUnindexedPathsList()));
+      if (unindexed != null) {
+        UnindexedPaths.record(transaction, unindexed.getRecordUnindexedValues());
+      }
       for (ShardPlacement shard : transaction.listShards(index)) {
         StoredCommit commit = target.getShards(shard.getKey().getShard()).getCommit();
         if (!commit.getManifestKey().isEmpty()) {
@@ -86,8 +97,7 @@ public final class RestoredIndices {
     for (String alias : first.getAliasesList()) {
       if (Collections.disjoint(
           holders, CatalogChanges.listAliasTargets(transaction.getState(), alias))) {
-        Aliases.addRestoredTarget(
-            transaction, alias, restore.getTargetName(), first.getWriteFlagsMap().get(alias));
+        joinAlias(transaction, restore, alias);
       }
     }
     Indices.checkShardLimit(transaction);
@@ -105,6 +115,38 @@ public final class RestoredIndices {
         .map(state.indices()::get)
         .map(ClusterState::getSourceUuid)
         .anyMatch(sourceUuids::contains);
+  }
+
+  /**
+   * An only member takes writes without a flag, which a second member would end. It gets the flag
+   * if it cannot have shared the alias with the source, since the alias otherwise just regains its
+   * form.
+   */
+  private static void joinAlias(Transaction transaction, Restore restore, String alias) {
+    DetachedIndex first = restore.indices().getFirst();
+    Boolean flag = first.getWriteFlagsMap().get(alias);
+    String writeTarget = Aliases.findWriteTarget(transaction.getState(), alias);
+    Aliases.addRestoredTarget(transaction, alias, restore.getTargetName(), flag);
+    if (writeTarget == null || Boolean.TRUE.equals(flag)) {
+      return;
+    }
+    // The last of several deleted members was the only one at its deletion.
+    boolean mayBeFormerMember =
+        !first.getUnsharedAliasesList().contains(alias)
+            || (restore.getRepository().equals(DeletedSnapshot.REPOSITORY)
+                && hasRestoredIndex(transaction.getState(), writeTarget));
+    if (!mayBeFormerMember || writeTarget.equals(first.getRestore().getSourceName())) {
+      Aliases.setWriteTarget(transaction, alias, writeTarget);
+    }
+  }
+
+  private static boolean hasRestoredIndex(ClusterState state, String name) {
+    StreamInfo stream = state.streams().get(name);
+    IndexInfo oldest =
+        stream == null
+            ? state.indicesByName().get(name)
+            : state.indices().get(stream.getIndexUuids(0));
+    return oldest != null && oldest.getSourceUuid() != 0;
   }
 
   /** Copies what describes the documents, and nothing of the source's merges or roles. */

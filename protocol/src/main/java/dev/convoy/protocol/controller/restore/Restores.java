@@ -210,7 +210,9 @@ public final class Restores {
               request.getSourceCluster(),
               LocalSettings.removeOverrides(renamed.build())));
     }
-    return (request.getIncludesAliases() ? target : target.clearAliases().clearWriteFlags())
+    return (request.getIncludesAliases()
+            ? target
+            : target.clearAliases().clearWriteFlags().clearUnsharedAliases())
         .build();
   }
 

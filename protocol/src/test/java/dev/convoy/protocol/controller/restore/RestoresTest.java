@@ -489,6 +489,39 @@ class RestoresTest extends TwoClusterTestCase {
     assertThat(home.getIndex("orders")).isNotNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"a b c,a b c", "c a b,a b c", "c b a,b a c", "c a,a c"})
+  void undeletedMembersGiveTheirAliasItsFormerFlags(String deletedNames, String restoredNames) {
+    List.of("a", "b", "c").forEach(home::create);
+    List.of("a", "b", "c").forEach(name -> addAlias(home, "read", name));
+    List.of("a", "b").forEach(name -> addAlias(home, "write", name));
+    addMember("write", "c", true);
+    List<Map<String, Boolean>> before =
+        List.of(readMembers(home, "read"), readMembers(home, "write"));
+    List.of(deletedNames.split(" ", -1)).forEach(home::deleteIndex);
+    storeFinalCommits(home);
+    for (String name : restoredNames.split(" ", -1)) {
+      startRestore(home, name, name);
+      finishRestores(home);
+    }
+
+    assertThat(List.of(readMembers(home, "read"), readMembers(home, "write"))).isEqualTo(before);
+  }
+
+  @Test
+  void undeleteLeavesTheWritesWithTheMemberThatHasReplacedIt() {
+    home.create("old");
+    addAlias(home, "current", "old");
+    home.deleteIndex("old");
+    storeFinalCommits(home);
+    home.create("new");
+    addAlias(home, "current", "new");
+    startRestore(home, "old", "old");
+    finishRestores(home);
+
+    assertThat(Aliases.findWriteTarget(home.getState(), "current")).isEqualTo("new");
+  }
+
   private void restoreFirstGeneration(String stream, String target) {
     String generation = home.listBackingIndices(stream).getFirst();
     home.deleteIndex(generation);
