@@ -9,4 +9,5 @@ Status: fixed
 - **Fix.** The tombstone has the origin and the version of the erased operation. The erasure waits for the join, and for a complete index if the delete has an external version; so does the erasure of
   conflict entries. A repeated join skips a tombstone whose document it has seen, which disarms those that 0.4.0 has stored.
 - **Cost.** Those erasures wait while a region is down. Documents that 0.4.0 has already lost do not return; their sink must deliver them again with a higher version.
-- **Tests.** `RandomVersionJoinTest.erasureInAHiddenIndexChangesNoLaterJoin`, and `system-tests/cases/merge/promise_9_hidden_index_erasure_voids_put.py`
+- **Tests.** `RandomVersionJoinTest.erasureInAHiddenIndexChangesNoLaterJoin`, and `system-tests/cases/merge/promise_9_hidden_index_erasure_voids_put.py`.
+  `promise_9_tombstone_of_last_release_voids_put.py` has the upgrade. It also showed that a leader of 0.4.0 repeats the join, and the loss, whenever another region boots.

@@ -282,7 +282,9 @@ final class DocumentChecker {
     if (isVersioned) {
       List<Write> covered = writes.stream().filter(isCovered).toList();
       writes.removeIf(write -> covered.stream().anyMatch(later -> isReorderedAs(write, later)));
-      isCovered = isCovered.and(write -> !isSupersededAtJoin(write, writes));
+      isCovered =
+          isCovered.and(
+              write -> !isSupersededAtJoin(write, writes) && !mayBeRefusedAtJoin(write, writes));
     }
     Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
@@ -336,7 +338,9 @@ final class DocumentChecker {
   /** No external version orders a put behind a delete without one that has the same version. */
   private static boolean hasVersionOfUserDelete(Conflict conflict, List<Write> writes) {
     return writes.stream()
-        .filter(put -> put.operation.origin.equals(conflict.version()))
+        .filter(
+            put ->
+                put.operation.content.equals(Json.MAPPER.readTree(conflict.source().toByteArray())))
         .anyMatch(
             put ->
                 writes.stream()
@@ -357,6 +361,18 @@ final class DocumentChecker {
         && writes.stream()
             .filter(other -> other.number > write.number && !other.isDelete())
             .anyMatch(other -> other.operation.precedesJoin || hasValues(other, write));
+  }
+
+  /** A joiner's document is checked at its adoption, and so against writes that sort after it. */
+  private static boolean mayBeRefusedAtJoin(Write write, List<Write> writes) {
+    ExternalVersion version = write.operation.externalVersion();
+    return write.operation.precedesJoin
+        && version != null
+        && writes.stream()
+            .anyMatch(
+                other ->
+                    !other.operation.precedesJoin
+                        && other.operation.acknowledgement.version() >= version.value());
   }
 
   private static boolean hasValues(Write later, Write earlier) {

@@ -5,6 +5,7 @@ import dev.convoy.model.WriteItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A topic of keyed records that a sink writes with external versions, and often delivers again. A
@@ -21,6 +22,8 @@ final class VersionedTopic {
   private final SplittableRandom random;
   private final List<WriteItem> records = new ArrayList<>();
   private final long[] lastVersions = new long[KEY_COUNT];
+  private final @Nullable WriteItem[] lastRecords = new WriteItem[KEY_COUNT];
+  private @Nullable WriteItem nextRedelivery;
   private int userWriteCount;
 
   VersionedTopic(long seed) {
@@ -29,12 +32,19 @@ final class VersionedTopic {
 
   /** Returns a new record, an earlier one, or a user's write without a version. */
   WriteItem sampleDelivery() {
+    WriteItem redelivery = nextRedelivery;
+    if (redelivery != null && random.nextBoolean()) {
+      nextRedelivery = null;
+      return redelivery;
+    }
     if (!records.isEmpty() && random.nextBoolean()) {
       return records.get(records.size() - 1 - random.nextInt(Math.min(records.size(), MAX_REWIND)));
     }
     int key = random.nextInt(1 + random.nextInt(KEY_COUNT));
     String id = "versioned-" + key;
     WriteItem delete = createItem(WriteItem.Type.DELETE, id, "");
+    // A user's write matters most if the key's last record is delivered again after it.
+    nextRedelivery = lastRecords[key];
     if (random.nextInt(12) == 0) {
       return delete;
     }
@@ -55,6 +65,8 @@ final class VersionedTopic {
             : createItem(WriteItem.Type.INDEX, id, formatSource(version));
     records.add(
         write.withExternalVersion(new ExternalVersion(version, /* allowsEqual= */ key % 2 == 1)));
+    lastRecords[key] = records.getLast();
+    nextRedelivery = redelivery;
     return records.getLast();
   }
 

@@ -16,6 +16,36 @@ class MergeMutationTest extends MutationTestCase {
             "!version.replaces(highestVersion)",
             "false"),
         new Mutation(
+            "a join adds 1 to the version of an update",
+            "merge.VersionJoin",
+            "Math.max(highestVersion, operation.version())",
+            "Math.max(highestVersion, operation.version()) + (operation.isUpdate() ? 1 : 0)"),
+        new Mutation(
+            "a refusal restores no values",
+            "merge.VersionJoin",
+            "OperationSet ownOperations = own.listOperations();",
+            "OperationSet ownOperations = own.listOperations().eraseValues();"),
+        new Mutation(
+            "a change that lacked a put leaves its version open to a repetition",
+            "merge.VersionJoin",
+            "Math.max(joined.version(), check.computeCurrentVersion())",
+            "joined.version()"),
+        new Mutation(
+            "a put that an update refuses gets no conflict entry",
+            "merge.RecordJoin",
+            "|| !VersionJoin.isOrderedByVersion(origins.base(), version, joined)",
+            "|| (result.isPut() && result.findExternalVersion() == null)"),
+        new Mutation(
+            "a repeated version undoes a change",
+            "merge.VersionJoin",
+            "|| repeatsChangedPut(operation)",
+            ""),
+        new Mutation(
+            "a join forgets the version of a displaced operation",
+            "merge.PageJoin",
+            "isChanged(stored, joined) || addsOperation(stored, joined, wasSeenHere)",
+            "!replayGuard.limitReplayedSource(state, joined).origins().equals(stored.origins())"),
+        new Mutation(
             "a leader that was not restored reorders its writes",
             "merge.ForgottenBranches",
             "if (!isReorderable() || !isOutranked(origins, offered.origins())) {",
