@@ -25,7 +25,7 @@ These were compared by reading the code; only the last was built.
 - **The predecessor** holds a shard without a record of the new epoch, if its reads were complete when it was last mirrored. Without this exception, each failover would stop all retention for 12 hours.
 - **Compaction** waits for an absent member, unless that is a former leader with an outstanding report. Such a leader never fetched, and copies what was compacted from the store.
 - **The first report** stores idle leases from position 0, on the unfrozen indices that the member has and on the later generations of its streams. Such a former leader gets only the latter. A primary's report no longer drops a lease that it has not seen.
-  The freezer waits 5 s for such a lease to be used, because a follower that receives a final record does not subscribe, and the lease would stay at 0.
+  A follower subscribes once before it freezes a shard, or such a lease would stay at 0 ([archive-2](bugs/archive-2-unused-lease-stops-expiry.md)).
 - A promotion drops the leases that the cluster had from an earlier period as the leader.
 
 No capability is needed. A controller of 0.4.0 ignores the record, and a later one stores it for a promotion that has none, as of that moment.

@@ -74,6 +74,8 @@ class ScriptedSealingTest extends ScriptedTestCase {
                       SettingsChange.newBuilder()
                           .putUpdated("cluster.rollover.target_shard_write_rate", "20")));
           scheduler.runFor(35 * SECOND);
+          // A handover of the warm-up has ended, so no fault could hit it.
+          world.sealingHandovers.clear();
           ShardPlacement offered = rollOverUntilOfferIsAccepted();
           fault.accept(offered);
           for (Region region : world.regions) {

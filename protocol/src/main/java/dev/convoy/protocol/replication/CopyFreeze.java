@@ -61,7 +61,21 @@ final class CopyFreeze {
 
   /** A follower's primary deletes its lost log only once it has caught up with its upstream. */
   boolean mayPull() {
-    return !hasFinalLog() || node.damagedShards.findLostLog(copy.shardId) != null;
+    return !hasFinalLog()
+        || node.damagedShards.findLostLog(copy.shardId) != null
+        || mustAnnounceLog();
+  }
+
+  /**
+   * Returns whether a follower's primary has yet to subscribe in this term before it confirms. Only
+   * that tells the leader that it has the final log, and advances its retention lease.
+   */
+  boolean mustAnnounceLog() {
+    long term = copy.getPlacement().getTerm();
+    return copy.getIndex().hasFollow()
+        && !isConfirmed()
+        && reportedTerm != term
+        && !copy.status.isPrefixOfUpstream(term, node.state.cluster());
   }
 
   /**
@@ -113,6 +127,7 @@ final class CopyFreeze {
         && copy.log.getCommittedEnd() == copy.log.getEnd()
         && !isDamaged()
         && copy.intake.findSubscription() == null
+        && !mustAnnounceLog()
         && (!copy.getIndex().hasFollow() || (hasFinalLog() && copy.getPlacement().hasUpstream()));
   }
 

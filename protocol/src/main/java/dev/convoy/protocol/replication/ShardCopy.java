@@ -542,7 +542,11 @@ final class ShardCopy {
     if (needsNoVouches()) {
       // A subscription that was refused is repeated by the next maintenance tick.
       if (host.getAppliedEnd() != log.getEnd()
-          || (subscription != null) != (role instanceof CopyRole.Passive)) {
+          || (subscription != null) != (role instanceof CopyRole.Passive)
+          || (role instanceof Primary
+              && placement.hasUpstream()
+              && freeze.hasFinalLog()
+              && freeze.mustAnnounceLog())) {
         return;
       }
       if (freeze.hasFinalLog()) {

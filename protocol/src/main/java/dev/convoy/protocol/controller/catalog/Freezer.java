@@ -18,8 +18,6 @@ public final class Freezer {
   private static final long INTERVAL_MILLIS = 1_000;
   private static final int MAX_SHARDS_PER_INTERVAL = 2_000;
 
-  private static final long SUBSCRIPTION_TIMEOUT_MILLIS = 5_000;
-
   /** The events from before a rollover appear in the samples within this time. */
   private static final long LAST_SAMPLE_DELAY_MILLIS = 10_000;
 
@@ -50,7 +48,6 @@ public final class Freezer {
       if (!FrozenLogs.isClosed(index)
           && Freezes.isFreezable(transaction, index)
           && !unfreezeTimes.containsKey(index.getUuid())
-          && !awaitsSubscription(transaction, index)
           && isQuiet(transaction, index, quietSinceMillis)) {
         transaction.putIndex(FrozenLogs.closeIndex(index.toBuilder()).build());
         shardCount += index.getShardCount();
@@ -69,21 +66,6 @@ public final class Freezer {
     return writtenMillis <= quietSinceMillis
         || (writtenMillis <= rolledOverMillis + LAST_SAMPLE_DELAY_MILLIS
             && !isInWindow(transaction, index));
-  }
-
-  /**
-   * A follower that gets a final record with its log does not subscribe. A lease that the leader
-   * has just added for it would then never advance.
-   */
-  private static boolean awaitsSubscription(Transaction transaction, IndexInfo index) {
-    long addedSinceMillis = transaction.getRunningMillis() - SUBSCRIPTION_TIMEOUT_MILLIS;
-    return transaction.listShards(index).stream()
-        .flatMap(shard -> shard.getLeasesList().stream())
-        .anyMatch(
-            lease ->
-                lease.getRetainedFrom() == 0
-                    && lease.hasIdleSinceRunningMillis()
-                    && lease.getIdleSinceRunningMillis() > addedSinceMillis);
   }
 
   /** Each create with an id checks the generations of the window, which would unfreeze them. */

@@ -85,13 +85,9 @@ public final class PromotionLeases {
           || hasExpired(promotion.getRunningMillis(), index, transaction.getRunningMillis())) {
         continue;
       }
-      boolean hasCopy = source.indices().containsKey(index.getUuid());
-      for (ShardPlacement shard : transaction.listShards(index)) {
-        // A member that must download a compacted shard may never subscribe to it.
-        if (hasCopy || shard.getCommit().getHistoryStart() == 0) {
-          addIdleLease(transaction, shard, source.cluster().getUuid());
-        }
-      }
+      transaction
+          .listShards(index)
+          .forEach(shard -> addIdleLease(transaction, shard, source.cluster().getUuid()));
     }
   }
 
