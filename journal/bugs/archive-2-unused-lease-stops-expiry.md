@@ -13,6 +13,6 @@ Status: fixed
   The freezer's wait is gone. A follower that still runs 0.4.0 behaves as before.
 - **Rejected.** Ignoring an unused lease on a frozen generation, which cannot tell a member that holds it from one that lacks it. A freezer that waits for the lease: one pause would keep generations unfrozen.
 - **Cost.** At most one more subscription for each shard that a follower freezes, which therefore needs the link to the leader.
-- **Test changed.** The fix shifted one seed of `ScriptedSealingTest`, which then took an offer from its warm-up, 19 s old, for the running handover. The trace shows that generation unsealed at its handover, as required.
+- **Test changed.** With and without this fix, one seed of `ScriptedSealingTest` took an offer from its warm-up, 19 s old, for the running handover. The trace shows that generation unsealed at its handover, as required.
   The test now ignores the offers of its warm-up.
 - **Script.** `system-tests/cases/catalog/archive_2_unused_lease_stops_expiry.py`
