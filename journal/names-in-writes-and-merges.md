@@ -63,6 +63,7 @@ steps of a merge. The checker knows only the users' requests. The rules had pass
 | Writes went on to the leader's own index under a pending alias | They wait too |
 | The later choice lost if the merged members equalled one side's | Two choices are always compared |
 | A recovered member's new origin outranked a user's choice that arrived later | It gets the least origin |
+| A later leader deleted a member without knowing that it had become the write index | Every write index that a merged deletion removes is replaced |
 | A name counted as whole if its index was created after the other's rename, which a leader that lacks the rename can do | Only a deletion ends a split |
 | A pending alias that the tail had removed kept its name from the tail's index | The changes are applied before the adoption too. If the removal itself needs the adoption, the index gets its name back afterwards |
 

@@ -9,5 +9,5 @@ Status: fixed
   merges of earlier releases. It also covers an index that hides an alias, which those could leave, and which a write that voids the index's deletion still does.
 - **Rejected.** Reading both under the name would return an id twice, and a delete would reach only one. A join by id needs equal routing.
 - **Cost.** Fresh reads and gets of that name fail until an operator has copied the documents and deleted one side.
-- **Not covered.** A restored index with a recovered name, and so its writes since the restore. `NAME*` still returns an id that both indices have twice.
+- **Not covered.** `NAME*` still returns an id that both indices have twice.
 - **Tests.** `SplitNamesTest`, and two scripts `system-tests/cases/catalog/known_20_*.py`

@@ -46,6 +46,14 @@ public final class DeletionCheck {
         .build();
   }
 
+  /** Returns whether a client has written to the restored {@code index}, which began a branch. */
+  public static boolean isWrittenAfterRestore(IndexInfo index, ShardContents primary)
+      throws IOException {
+    IndexOrigin origin = PendingDeletions.getFirstOrigin(index);
+    var restore = new Branch(origin.getEpoch(), origin.getIncarnation());
+    return hasWriteAfter(primary, branch -> branch.compareTo(restore) >= 0);
+  }
+
   /** Reads only what later branches logged, up to the first page with a write of their own. */
   private static boolean hasWriteAfter(ShardContents contents, Predicate<Branch> isLater)
       throws IOException {

@@ -2,8 +2,11 @@ package dev.convoy.protocol.merge;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.catalog.DeletionCheck;
+import dev.convoy.protocol.controller.settings.Names;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,14 @@ public final class TailRecovery {
           HighWaterMarks joinedEnds = tailImport.findJoinedEnds();
           if (joinedEnds != null) {
             report.setJoinedEnds(ByteString.copyFrom(joinedEnds.toBytes()));
+          }
+          IndexInfo index = host.getState().findIndex(task.shardId().indexUuid());
+          if (index != null
+              && index.getIsUnwrittenCopy()
+              && Names.isRecoveredName(index.getName())) {
+            report.setWrittenAfterRestore(
+                DeletionCheck.isWrittenAfterRestore(
+                    index, host.openPrimary(task.shardId(), task.term())));
           }
           submitReport.run();
         });

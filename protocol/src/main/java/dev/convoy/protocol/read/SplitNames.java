@@ -107,13 +107,13 @@ public final class SplitNames {
 
   /**
    * The origin of {@code renamed} is that of its rename. Nothing is missing from a name that was
-   * deleted since, and a restored index was no part of the name's other index.
+   * deleted since.
    */
   private void addRecoveredTarget(ClusterState state, IndexInfo renamed) {
     String target = ClusterState.getAccessName(renamed);
     String name = Names.getOriginalName(target);
     IndexOrigin deletion = CatalogChanges.getOrigin(state, ChangeKeys.forDeletion(name));
-    if (renamed.getSourceUuid() != 0
+    if (renamed.getIsUnwrittenCopy()
         || renamed.hasPendingDeletion()
         || CatalogMarks.ORIGIN_ORDER.compare(deletion, renamed.getOrigin()) > 0) {
       return;

@@ -72,8 +72,9 @@ final class WriteTarget {
 
   /**
    * Returns whether {@code item} creates this target. A delete does so only for the tombstone of an
-   * external version. While a former leader may have the index, only a write that a new one would
-   * store does.
+   * external version. While a former leader may have the name, only a write that adds a document
+   * does: a tombstone in a new index would miss the documents of an index that is not merged with
+   * it.
    */
   boolean shouldBeCreated(BulkItem item) {
     WriteItem write = item.getWrite();
@@ -86,8 +87,9 @@ final class WriteTarget {
     if (item.hasRequirement(TargetRequirement.DATA_STREAM) && !hasStreamTemplate()) {
       return false;
     }
-    if (write.type() == WriteItem.Type.DELETE) {
-      return write.externalVersion() != null && !isBackingIndexName() && !hasStreamTemplate();
+    if (write.type() == WriteItem.Type.DELETE
+        && (write.externalVersion() == null || isBackingIndexName() || hasStreamTemplate())) {
+      return false;
     }
     // A follower's refusal to create a plain index makes it forward the item.
     return !OutstandingTails.awaitsFormerLeader(state.cluster())

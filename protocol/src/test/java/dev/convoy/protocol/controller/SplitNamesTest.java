@@ -26,6 +26,16 @@ class SplitNamesTest extends TwoClusterTestCase {
   }
 
   @Test
+  void followerOfANameFollowsItsRecoveredIndex() {
+    String recoveredName = mergeIndicesWithOtherShardCounts();
+    var west = new ControllerFixture("west", 3, "east");
+
+    west.follow(east, "*ders");
+
+    assertThat(findOmission(west, "orders")).contains(recoveredName);
+  }
+
+  @Test
   void deletionOfTheRecoveredIndexEndsTheSplit() {
     east.deleteIndex(mergeIndicesWithOtherShardCounts());
 

@@ -7,6 +7,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.Command;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
 import dev.convoy.protocol.controller.leadership.Completeness;
@@ -39,12 +40,17 @@ class TargetResolutionTest extends TwoClusterTestCase {
   }
 
   @Test
-  void versionedDeleteCreatesItsIndexWhileAFormerLeaderIsAwaited() {
+  void versionedDeleteCreatesNothingWhileAFormerLeaderIsAwaited() {
     east.follow(home, "*");
     east.promote(2);
+    BulkItem delete = createVersionedDelete("orders");
+    assertThat(findPreparation(east, delete)).isEqualTo(Preparation.CONFIRM_CATALOG);
 
-    assertThat(findPreparation(east, createVersionedDelete("orders")))
-        .isEqualTo(Preparation.CREATE_STREAM_OR_INDEX);
+    east.execute(Command.newBuilder().setAcceptLoss(true));
+    new TargetResolution(east.getState(), WriteAccess.UNRESTRICTED)
+        .resolveItemsAgain(List.of(delete));
+
+    assertThat(delete.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
   }
 
   @Test

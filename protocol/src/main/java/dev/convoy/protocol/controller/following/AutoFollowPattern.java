@@ -50,19 +50,30 @@ public record AutoFollowPattern(
         JsonFields.getStrings(body, "leader_index_exclusion_patterns"));
   }
 
-  /** Returns a test for the names that any pattern of {@code state} selects. */
+  /**
+   * Returns a test for the names that any pattern of {@code state} selects. A merge's rename does
+   * not change that, since a follower needs the renamed index to tell that a name is split.
+   */
   static Predicate<String> createMatcher(ClusterState state) {
-    return createMatcher(listBodies(state));
+    List<AutoFollowPattern> patterns =
+        listBodies(state).stream().map(AutoFollowPattern::parseJson).toList();
+    return name -> patterns.stream().anyMatch(pattern -> pattern.selectsName(name));
   }
 
+  private boolean selectsName(String name) {
+    String originalName = Names.getOriginalName(name);
+    return !Names.matchesAny(excluded, originalName)
+        && (Names.matchesAny(included, originalName) || matchesLiterally(name));
+  }
+
+  private boolean matchesLiterally(String name) {
+    return Names.matchesAny(included, name) && !Names.matchesAny(excluded, name);
+  }
+
+  /** Ignores the original of a recovered name, as the releases did that stored some of these. */
   static Predicate<String> createMatcher(List<String> bodies) {
     List<AutoFollowPattern> patterns = bodies.stream().map(AutoFollowPattern::parseJson).toList();
-    return name ->
-        patterns.stream()
-            .anyMatch(
-                pattern ->
-                    Names.matchesAny(pattern.included, name)
-                        && !Names.matchesAny(pattern.excluded, name));
+    return name -> patterns.stream().anyMatch(pattern -> pattern.matchesLiterally(name));
   }
 
   /** Returns the JSON of each pattern of {@code state}. */

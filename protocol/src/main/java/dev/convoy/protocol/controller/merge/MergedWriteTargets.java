@@ -60,20 +60,12 @@ final class MergedWriteTargets {
   }
 
   /**
-   * Call it once merged deletions have removed indices of {@code before}. It replaces a write index
-   * whose deletion precedes its choice, and so was not meant to end the alias's writes.
+   * Call it once merged deletions have removed indices of {@code before}. It replaces a deleted
+   * write index, since the deleting leader may not have known that it was one.
    */
   static void replaceDeletedTargets(Transaction transaction, ClusterState before) {
     for (Resource alias : listAliases(transaction)) {
-      Choice choice =
-          hasSameMembers(before, alias) ? null : findChoice(before, alias.getName(), before);
-      IndexInfo index = choice == null ? null : Names.findNewestIndex(before, choice.member);
-      if (choice != null
-          && index != null
-          && index.hasPendingDeletion()
-          && CatalogMarks.ORIGIN_ORDER.compare(
-                  choice.origin, index.getPendingDeletion().getOrigin())
-              > 0) {
+      if (!hasSameMembers(before, alias) && findChoice(before, alias.getName(), before) != null) {
         selectFallback(transaction.getState(), alias)
             .ifPresent(member -> Aliases.setWriteTarget(transaction, alias.getName(), member));
       }

@@ -48,6 +48,12 @@ public final class Reports {
         if (report.getReportRound()
             == TailSources.getRound(transaction.getCluster(), current, report.getTailRecovered())) {
           JoinRecords.recordStoredLog(transaction, current, report);
+          if (report.getWrittenAfterRestore()) {
+            transaction.putIndex(
+                transaction.getIndex(current.getKey().getIndexUuid()).toBuilder()
+                    .clearIsUnwrittenCopy()
+                    .build());
+          }
           TailSources.recordRecovered(
               transaction, current, report.getTailRecovered(), report.getLackingEpochsList());
         }

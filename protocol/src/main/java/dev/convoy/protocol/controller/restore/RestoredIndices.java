@@ -181,7 +181,10 @@ public final class RestoredIndices {
               CatalogMarks.ORIGIN_ORDER));
     }
     if (!target.hasStream()) {
-      return index.build();
+      String sourceName = target.getRestore().getSourceName();
+      return index
+          .setIsUnwrittenCopy(!sourceName.isEmpty() && !sourceName.equals(source.getName()))
+          .build();
     }
     if (RunningTime.isRolledOver(source)) {
       index

@@ -19,10 +19,12 @@ import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.catalog.ConflictStreamName;
+import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.RestoredConflicts;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.settings.IndexSettings;
+import dev.convoy.protocol.read.SplitNames;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.GarbageRules;
@@ -356,6 +358,32 @@ class RestoresTest extends TwoClusterTestCase {
     exchangeCatalogs(east, home);
 
     assertThat(readMembers(east, "current")).isEqualTo(Map.of(expectedMember, true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"orders, false, true", "archive, true, true", "archive, false, false"})
+  void renamedRestoreSplitsANameOnlyIfItHoldsWritesToThatName(
+      String name, boolean isWritten, boolean isSplit) {
+    east.follow(home, "*");
+    home.create("orders");
+    home.deleteIndex("orders");
+    storeFinalCommits(home);
+    east.mirror(home);
+    startRestore(home, "orders", name);
+    finishRestores(home);
+    long uuid = home.getIndex(name).getUuid();
+    east.promote(2);
+    east.create(name);
+    exchangeCatalogs(east, home);
+
+    east.report(
+        east.getShard(east.getState().indices().get(uuid).getName()),
+        ShardReport.newBuilder()
+            .setTailRecovered("home")
+            .setReportRound(MemberReports.getRound(east.getState().cluster(), "home"))
+            .setWrittenAfterRestore(isWritten));
+
+    assertThat(new SplitNames(east.getState()).findProblem() != null).isEqualTo(isSplit);
   }
 
   @Test
