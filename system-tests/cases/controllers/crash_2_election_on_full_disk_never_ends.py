@@ -1,6 +1,6 @@
 """crash-2: a controller that cannot store its vote stays a candidate for good, so a cluster has no Raft leader after its disks were full.
 
-The Raft leader of three controllers is killed, and on each survivor one write of the vote fails with ENOSPC. The two are a majority, and
+The Raft leader of three controllers is killed, and for 12 s the survivors' writes of their votes fail with ENOSPC. The two are a majority, and
 docs/controller.md and docs/damage.md promise that they recover without a restart. --control injects no error.
 
 --disk xfs or ext4 needs root, and really fills the disks: first those of the survivors, and in a second run all three while the leader pauses for 5 s.
@@ -53,6 +53,18 @@ def elect_on_full_disks(leader: Node, followers: list[Node], is_kill: bool, is_c
     free_disks(nodes)
 
 
+def elect_with_failing_writes(leader: Node, failing_nodes: list[Node]) -> None:
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:
+        for node in failing_nodes:
+            if not node.has_fault():
+                node.set_fault("enospc", "create", 0, "raft-meta.tmp")
+        leader.stop()
+        time.sleep(0.01)
+    for node in failing_nodes:
+        node.clear_fault()
+
+
 def run_scenario(options: argparse.Namespace, is_kill: bool) -> tuple[bool, str]:
     with start_nodes(3, lambda directory: LoopDisk(directory, options.disk, "600M") if options.disk else PlainDisk(directory)) as nodes:
         call_api(nodes[0].port, "PUT", "/_index_template/ev", STREAM_TEMPLATE)
@@ -63,9 +75,7 @@ def run_scenario(options: argparse.Namespace, is_kill: bool) -> tuple[bool, str]
         if options.disk:
             elect_on_full_disks(leader, followers, is_kill, options.control)
         else:
-            for node in [] if options.control else followers:
-                node.set_fault("enospc", "create", 0, "raft-meta.tmp")
-            leader.stop()
+            elect_with_failing_writes(leader, [] if options.control else followers)
         port = followers[0].port
 
         def is_taking_changes() -> bool:
