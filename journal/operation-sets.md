@@ -45,3 +45,30 @@ If the set shows that a refusal would expose erased values, the write stays in e
 - A stale delete hid a value, and a third tail refused the delete and displaced the value in one step. No side showed the value, so it got no entry. The join now also compares what a refusal restores.
 
 One such case remains. If a later write without a version replaces the value before the third tail arrives, it has no entry: at that time an acknowledged delete followed it.
+
+## Evidence
+
+The simulator's versions are now adjacent. It checks the document, the version and the conflict entries of each versioned id, and runs the erasure in hidden indices. Each rule was reverted in turn, with seeds that fail whole regions.
+
+| Mutant | Simulator | Otherwise detected by |
+|---|---|---|
+| A join adds 1 for an update | Seed 20 | |
+| A refusal restores no values | Seed 20 | |
+| A record has no set | Seed 20 | |
+| A refused put gets no conflict entry | Seed 20 | |
+| The version does not rise after a change that lacked the put | Seed 20 | |
+| A noop is a change | Seed 385 | |
+| A repetition undoes a change | Seed 40, once the topic redelivered a key after a user's write; none of 250 before | |
+| A join logs nothing unless the origins change | Seed 40 | |
+| A join logs no operation that leaves the document and the version unchanged | None of 400 | `VersionedMergeTest` |
+| A join keeps no versioned values for a third leader | None of 250 | `VersionedMergeTest` |
+| An erasure adds 1 | None of 400 | `RandomVersionJoinTest`, `ReplacedValuesTest` |
+| An erasure does not wait for the join | None of 250 | No test. The wait for a complete index covers versioned deletes and replacements |
+
+`MergeMutationTest` keeps six of them. The simulator's records keep their values through a compaction and its documents are flat, so only unit tests and scripts cover the compaction's wait and promise-8.
+
+Two runs of 240 s on three real regions, with failovers, double failovers, switchovers and forced promotions, merged 15,000 ids in the first and about as many in the second. Each matched a replay of the clients'
+record under this rule. Four conflict entries outlived a `_delete_by_query`: each was of a refused put whose id had no document, which the manual now mentions.
+
+Adjacent versions and these sweeps showed three errors of the checker. It counted a write that was ordered after a forgotten branch at both of its origins. It checked a joiner's version at the time of the write
+instead of the adoption. And it forbade the entry of a put that ties with a user's delete.

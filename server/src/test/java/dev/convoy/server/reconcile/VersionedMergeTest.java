@@ -131,6 +131,37 @@ class VersionedMergeTest extends ThreeRegionTestCase {
     assertThat(east.findOrigins("a").lastDelete().seqNo()).isNegative();
   }
 
+  @Test
+  void overwrittenUpdateOfOneTailRefusesTheVersionOfAnother() throws IOException {
+    for (int value = 1; value <= 3; value++) {
+      String update = "{'doc_as_upsert':true,'doc':{'note':%d}}".formatted(value);
+      home.write(UPDATE, "a", update);
+      west.write(UPDATE, "a", update);
+    }
+    east.writeVersioned(INDEX, "a", "{'v':2}", new ExternalVersion(2, false));
+
+    west.importTail(home);
+    west.importTail(east);
+
+    assertThat(west.findSource("a")).isEqualTo("{'note':3}");
+    assertThat(west.listConflicts()).contains("a{'v':2}");
+  }
+
+  @Test
+  void replacedVersionReturnsIfAThirdLeadersUpdateRefusesItsSuccessor() throws IOException {
+    home.writeVersioned(INDEX, "a", "{'v':1}", new ExternalVersion(1, false));
+    east.write(UPDATE, "a", "{'doc_as_upsert':true,'doc':{'note':1}}");
+    east.write(UPDATE, "a", "{'doc':{'note':2}}");
+    west.writeVersioned(INDEX, "a", "{'v':2}", new ExternalVersion(2, false));
+    west.awaitFormerLeader(2, east);
+
+    west.importTail(home);
+    west.importTail(east);
+
+    assertThat(west.findSource("a")).isEqualTo("{'v':1,'note':2}");
+    assertThat(west.listConflicts()).containsExactly("a{'v':2}");
+  }
+
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("convoy.reconcile.seeds", 60));
   }
