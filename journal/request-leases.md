@@ -22,7 +22,8 @@ which is the tolerance of all leases for clock rates. A clock's id changes at a 
 | Command | 5 s | No | Refused and repeated | In the refusal |
 
 A first lease grows by twice the time of the latest response, unless that is 10 s old. A renewal is due after half of a lease, and lasts 1 s plus three of its round trips. It takes another connection than the write,
-and the receiver keeps one that arrives first. Only one is outstanding, so the lease of a silent node ends before its connection times out. No lease exceeds the sender's timeout.
+and the receiver keeps one that arrives first. Only one is outstanding, so the lease of a silent node ends before its connection times out. No lease exceeds the sender's timeout, or 8 s for a shard write and 6 s for a forwarded one. Without those limits, one slow write delayed
+[a stop](bugs/late-2-slow-response-prolongs-stop.md) and [a client's failover](bugs/late-3-forwarded-write-outlasts-takeover.md) by a minute.
 A stopping node ends its leases with its 5 s for requests in progress, and sends its 503s after that.
 
 ## Rejected
@@ -42,9 +43,9 @@ A stopping node ends its leases with its 5 s for requests in progress, and sends
 
 - A shard write has 24 more bytes, and its response 16.
 - Without a reading from the last two minutes, or after the receiver's restart, a shard write or command is refused once and sent again, unless two renewals overtake it. A forwarded write waits for those.
-- Renewals take no relay, so a relayed write that is delayed beyond its first lease is sent again. So is a command.
-- If a node of the leader dies, the follower's 503 for the writes in flight comes up to about 1 s later than the reset of the connection, or more after slow responses. The limit for a coordinator that loses its write lease is about 3 s.
-- A leader holds a forwarded write whose follower has gone until its `timeout`.
+- Renewals take no relay, so a relayed write that is delayed beyond its first lease is sent again. So is a command. A relayed write that always takes over 8 s to be validated fails.
+- If a node of the leader dies, the follower's 503 for the writes in flight comes up to about 1 s later than the reset of the connection, or 6 s after a slow response. The limit for a coordinator that loses its write lease is about 3 s, or 8 s.
+- A leader holds a forwarded write whose follower has gone for [10 s](bugs/late-4-expired-forwarded-writes-hold-memory.md).
 
 Throughput was not measured. No new capability is needed: a node of 0.4.0 ignores the expiry and sends none.
 

@@ -46,14 +46,17 @@ public final class RequestLeases {
 
   /** A shorter lease lets a failure be reported sooner, and a longer one needs fewer messages. */
   public enum Kind {
-    SHARD_WRITE(Duration.ofSeconds(3)),
-    LEADER_WRITE(Duration.ofSeconds(1)),
-    COMMAND(Duration.ofSeconds(5));
+    SHARD_WRITE(Duration.ofSeconds(3), Duration.ofSeconds(8)),
+    LEADER_WRITE(Duration.ofSeconds(1), Duration.ofSeconds(6)),
+    /** Is never renewed, so a repetition's lease must cover any wait in the controller. */
+    COMMAND(Duration.ofSeconds(5), Duration.ofSeconds(30));
 
     private final long minDurationNanos;
+    private final long maxDurationNanos;
 
-    Kind(Duration minDuration) {
+    Kind(Duration minDuration, Duration maxDuration) {
       minDurationNanos = minDuration.toNanos();
+      maxDurationNanos = maxDuration.toNanos();
     }
   }
 
@@ -218,7 +221,9 @@ public final class RequestLeases {
             shutdownNanos.isPresent() ? shutdownNanos.getAsLong() - nowNanos : Long.MAX_VALUE);
     long durationNanos =
         Math.min(
-            Math.min(requestedNanos, lease.timeoutNanos - leaseAgeNanos),
+            Math.min(
+                Math.min(requestedNanos, lease.kind.maxDurationNanos),
+                lease.timeoutNanos - leaseAgeNanos),
             (limitNanos - ageMarginNanos) / (CLOCK_RATE_DIVISOR + 1) * CLOCK_RATE_DIVISOR);
     if (durationNanos <= 0) {
       return;

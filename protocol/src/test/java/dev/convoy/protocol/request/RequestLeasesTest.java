@@ -49,12 +49,12 @@ class RequestLeasesTest {
   }
 
   @Test
-  void slowResponseProlongsLeasesUntilItIsOld() {
+  void slowResponseProlongsLeasesUpToALimitUntilItIsOld() {
     Lease slow = grantLease();
     advanceSeconds(8);
     sendReading();
     slow.recordResponse();
-    assertThat(getRemainingSeconds(grantLease())).isGreaterThan(16);
+    assertThat(getRemainingSeconds(grantLease())).isEqualTo(8);
 
     advanceSeconds(10);
 

@@ -56,6 +56,7 @@ class BulkWriteTest implements WriteHost {
   private List<ShardWrite> lastRequest = List.of();
   private BulkWrite bulk;
   private long nowNanos;
+  private @Nullable LeaseGrant callerLease;
   private final List<LeaseGrant> renewals = new ArrayList<>();
   private boolean isLeaseLost;
   private final RequestLeases leases = new RequestLeases(1, () -> nowNanos);
@@ -163,6 +164,20 @@ class BulkWriteTest implements WriteHost {
     leases.received.recordRenewal(renewals.getLast());
 
     assertThat(admission.admitWrite(getState(), write)).isInstanceOf(WriteAdmission.Validate.class);
+  }
+
+  @Test
+  void forwardedWriteWithoutRenewalsFailsBeforeItsTimeout() {
+    callerLease = new LeaseGrant(7, new ClockTime(leases.readClock().clockId(), 1_000_000_000));
+    BulkItem put = createItem(INDEX, "orders", "a");
+    startBulk(Duration.ofMinutes(1), put);
+
+    advanceTime(Duration.ofSeconds(9));
+    assertThat(completions).isEmpty();
+    advanceTime(Duration.ofSeconds(1));
+
+    assertThat(completions).hasSize(1);
+    assertThat(put.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
   }
 
   @Test
@@ -443,6 +458,11 @@ class BulkWriteTest implements WriteHost {
   }
 
   @Override
+  public @Nullable LeaseGrant getCallerLease() {
+    return callerLease;
+  }
+
+  @Override
   public boolean isWriteLeaseLost() {
     return isLeaseLost;
   }
@@ -525,7 +545,11 @@ class BulkWriteTest implements WriteHost {
   }
 
   private void startBulk(BulkItem... items) {
-    var request = new BulkWrite.Request(List.of(items), WriteAccess.UNRESTRICTED, TIMEOUT, 1);
+    startBulk(TIMEOUT, items);
+  }
+
+  private void startBulk(Duration timeout, BulkItem... items) {
+    var request = new BulkWrite.Request(List.of(items), WriteAccess.UNRESTRICTED, timeout, 1);
     bulk =
         new BulkWrite(
             this, new CoordinatorState("node", new SplittableRandom(1)), request, completions::add);
