@@ -142,6 +142,7 @@ The [manual](../README.md#manual) describes today's.
 | [stalled-disks](stalled-disks.md) | A disk that hangs |
 | [overload](overload.md) | Refusing work before it exhausts the heap |
 | [heap-budgets](heap-budgets.md) | One set of heap budgets |
+| [compilation-budget](compilation-budget.md) | The time and heap of compiling a search |
 | [sustained-overload](sustained-overload.md) | Three times the capacity for five minutes |
 | [upgrades](upgrades.md) | Feature levels, and the commit of each release |
 

@@ -1,6 +1,6 @@
 # limit-8: deleted indices fill the heap outside the catalog's budget
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the limits. Kind: crash. Takes: many deletions of indices with distinct, large mappings within the undelete period. Breaks the catalog's limit.
 - **Steps.** On three nodes of 512 MiB, create and delete an index with its own mapping of 900 KB, repeatedly.
@@ -9,5 +9,6 @@ Status: open
   Repeated 2 of 2; the control (`purge=true`, 1,000 indices) passed.
 - **Cause** (read). `CatalogSize` omits `detachedIndices`. `journal/undelete-and-restores.md` relies on their sharing mappings, which dynamic fields prevent, and `DeletedIndices.MAX_INDEX_COUNT` bounds only their number.
   A retention of hours keeps many times the live catalog, and the advice of the 429, to delete indices, frees no mapping for 24 hours.
-- **Suggested fix.** Count detached indices, and expire the oldest snapshots above a share of the limit.
-- **Test.** `system-tests/cases/memory/limit_8_deleted_indices_outside_catalog_budget.py`.
+- **Fix.** A snapshot expires early once the distinct mappings that only later snapshots have exceed the catalog's limit. So the deletion of a whole catalog stays restorable, and no request is refused for deleted indices.
+- **Cost.** Such snapshots end before the undelete period, with a warning in the log. Their mappings can take as much heap as the catalog itself.
+- **Tests.** `CatalogBudgetTest` and `system-tests/cases/memory/limit_8_deleted_indices_outside_catalog_budget.py`.

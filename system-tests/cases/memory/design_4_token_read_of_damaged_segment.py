@@ -5,7 +5,6 @@ Promise: a faulty disk never changes an answer, and a copy whose read fails is s
 Steps: three nodes. Flush `orders`, and restart a backup's node. Invert one byte in each KiB of its segment's body. Read there with the token.
 Expected: every read has both documents, the copy is set aside within 10 s, and its file is released.
 --control reads without the token.
-This case depends on timing.
 """
 import glob
 import os

@@ -4,8 +4,7 @@
 Steps: index 300,000 small documents with index.max_result_window raised. Search all of them with 1,000 named match_all clauses
 and timeout=10m. The control has no names.
 Expected: 200 or 429.
-Actual: the node exits with OutOfMemoryError after about two minutes, while it lists the names of all hits.
-This case depends on timing.
+Before the fix: the node exits with OutOfMemoryError after about two minutes, while it lists the names of all hits.
 """
 from _limits import Result, send_for_status
 from _memory import IS_CONTROL, check_survival, run_case

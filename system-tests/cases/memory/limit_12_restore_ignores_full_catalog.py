@@ -4,7 +4,7 @@
 Steps: with a heap of 256 MiB, delete an index of 500 shards, and create indices until one gets 429. Then restore the deleted
 index under ten new names. The control creates those ten indices instead.
 Expected: 429 for each of the ten.
-Actual: every restore succeeds, and the catalog grows to almost twice its limit.
+Before the fix: every restore succeeds, and the catalog grows to almost twice its limit.
 """
 import urllib.request
 

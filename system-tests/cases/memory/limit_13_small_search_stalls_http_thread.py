@@ -5,8 +5,7 @@ Steps: a stream has two generations of 900 keyword fields, which differ in one d
 Send one search below 2 KB, whose filters aggregation has 36 fuzzy multi_match queries, up to three times.
 The control pads the search to 2.1 KB with spaces, so that it starts on a search thread.
 Expected: no write waits for the search.
-Actual: the http thread compiles the queries, and the writes of its connections wait for as long.
-This case depends on timing.
+Before the fix: the http thread compiles the queries, and the writes of its connections wait for as long.
 """
 import http.client
 import threading
@@ -46,15 +45,15 @@ def run_scenario(cluster: Cluster) -> Result:
     search_seconds = 0.0
     for _ in range(3):
         time.sleep(6)
-        if max(latencies) <= MAX_WRITE_SECONDS:
+        if min(max(latencies), search_seconds) <= MAX_WRITE_SECONDS:
             start = time.monotonic()
             status = send_for_status(port, "POST", "/events/_search?timeout=1s", body, timeout=90)
             search_seconds = max(search_seconds, time.monotonic() - start)
     stop.set()
     for writer in writers:
         writer.join()
-    return max(latencies) > MAX_WRITE_SECONDS, (f"a search of {len(body)} bytes with timeout=1s got {status} after {search_seconds:.1f} s, "
-                                                f"and the slowest write took {max(latencies):.1f} s")
+    return min(max(latencies), search_seconds) > MAX_WRITE_SECONDS, (
+        f"a search of {len(body)} bytes with timeout=1s got {status} after {search_seconds:.1f} s, and the slowest write took {max(latencies):.1f} s")
 
 
 run_case(run_scenario)

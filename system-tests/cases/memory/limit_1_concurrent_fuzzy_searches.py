@@ -4,7 +4,7 @@
 Steps: map 900 keyword fields. 32 clients each send a fuzzy multi_match of five words (91 bytes), up to three times.
 With --exists, each sends 1,000 named exists clauses of all fields instead. The control sends 12 such requests from one client.
 Expected: 200, 400 or 429 for each request.
-Actual: the node exits with OutOfMemoryError, because each search thread holds up to 64 MiB of uncharged automata.
+Before the fix: the node exits with OutOfMemoryError, because each search thread holds up to 64 MiB of uncharged automata.
 """
 import sys
 

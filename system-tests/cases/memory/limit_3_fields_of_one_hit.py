@@ -5,7 +5,7 @@ Steps: index one document with a text of 3 MB, in a mapping with 500 aliases of 
 With --format, the document has 100,000 dates instead, and the request gives them a format with a literal of 20,000 characters.
 The control has 5 aliases, or a literal of 10 characters.
 Expected: 200, 400 or 429.
-Actual: the node exits with OutOfMemoryError while it builds the fields of the hit.
+Before the fix: the node exits with OutOfMemoryError while it builds the fields of the hit.
 """
 import sys
 

@@ -3,7 +3,7 @@
 
 Steps: those of memory_11_aggregation_rendering.py, with a min_bucket beside the histogram. The control omits min_bucket.
 Expected: 400 or 429.
-Actual: the node exits with OutOfMemoryError while min_bucket formats the keys of 59,999 empty buckets.
+Before the fix: the node exits with OutOfMemoryError while min_bucket formats the keys of 59,999 empty buckets.
 """
 from _limits import Result, create_index, send_for_status
 from _memory import IS_CONTROL, check_survival, run_case

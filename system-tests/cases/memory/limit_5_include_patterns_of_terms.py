@@ -4,7 +4,7 @@
 Steps: send one search of 110 KB with 40 terms aggregations. Each has an include pattern of 907 characters that is within
 all limits, and whose transition table takes about 35 MB. The control has one such aggregation.
 Expected: 200, 400 or 429.
-Actual: the node exits with OutOfMemoryError while it parses the request.
+Before the fix: the node exits with OutOfMemoryError while it parses the request.
 """
 from _limits import Result, create_index, send_for_status
 from _memory import IS_CONTROL, check_survival, run_case

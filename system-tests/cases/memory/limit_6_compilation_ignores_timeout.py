@@ -5,7 +5,7 @@ Steps: map 900 keyword fields. Send 20 searches with timeout=2s, each with a fil
 queries over 111 fields. With --simple, the fields are numbers, and the query has 100 simple_query_string clauses of 1,000 prefixes.
 The control has one filter, or one clause of 10 prefixes.
 Expected: a response to each search, and then an idle node that answers a count.
-Actual: all search threads compile queries for minutes, and the node answers no count meanwhile.
+Before the fix: all search threads compile queries for minutes, and the node answers no count meanwhile.
 """
 import sys
 

@@ -4,7 +4,7 @@
 Steps: index one document of 800 KB that repeats a token. Send 20 searches with timeout=2s for a phrase of 500 such tokens
 with a slop. The control has a phrase of 2 tokens.
 Expected: a response to each search, and then an idle node that answers a count.
-Actual: all search threads stay in the phrase matcher of that one document, and the node answers no count meanwhile.
+Before the fix: all search threads stay in the phrase matcher of that one document, and the node answers no count meanwhile.
 """
 from _limits import Result, check_timeout, create_index
 from _memory import IS_CONTROL, run_case

@@ -5,8 +5,7 @@ Steps: on three nodes with heaps of 512 MiB, create an index and delete it again
 Each has its own mapping of 1,000 fields and about 900 KB. The control deletes with purge=true.
 Then start any node that has exited.
 Expected: a 429, or snapshots in the repository "deleted" that expire early. The cluster keeps running.
-Actual: convoy_catalog_used_bytes stays near 0 while the snapshots fill the heap, and a node exits with OutOfMemoryError.
-This case depends on timing.
+Before the fix: convoy_catalog_used_bytes stays near 0 while the snapshots fill the heap, and a node exits with OutOfMemoryError.
 """
 import time
 from concurrent.futures import ThreadPoolExecutor

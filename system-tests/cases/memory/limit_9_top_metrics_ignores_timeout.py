@@ -4,7 +4,7 @@
 Steps: index one manifest of 2.6 MB with 60,000 parcel ids and 1,000,000 readings. Send one search with timeout=3s for the latest
 status of each parcel: terms with top_metrics. The control asks for one parcel.
 Expected: a response within 15 s.
-Actual: the search parses the manifest once per bucket, and rarely checks the deadline.
+Before the fix: the search parses the manifest once per bucket, and rarely checks the deadline.
 """
 import time
 

@@ -33,7 +33,7 @@ public record CatalogSize(
   }
 
   /** Adds {@code index} if {@code sign} is 1, and subtracts it if that is -1. */
-  CatalogSize countIndex(@Nullable IndexInfo index, int sign) {
+  public CatalogSize countIndex(@Nullable IndexInfo index, int sign) {
     if (index == null) {
       return this;
     }
@@ -63,7 +63,7 @@ public record CatalogSize(
   }
 
   /** One character outside Latin-1 makes the JVM store every character in two bytes. */
-  private static long estimateTextBytes(String text) {
+  public static long estimateTextBytes(String text) {
     for (int index = 0; index < text.length(); index++) {
       if (text.charAt(index) > 0xFF) {
         return 2L * text.length();

@@ -6,6 +6,7 @@ import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.ShardReadException;
@@ -15,6 +16,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -65,7 +67,12 @@ public final class FieldResolver {
     if (newestFirst.size() < 2) {
       return request;
     }
-    var resolver = new FieldResolver(newestFirst.stream().map(Mapping::parse).toList());
+    List<Mapping> mappings = new ArrayList<>(newestFirst.size());
+    for (String json : newestFirst) {
+      CompilationAccount.chargeStep(0);
+      mappings.add(Mapping.parse(json));
+    }
+    var resolver = new FieldResolver(mappings);
     resolver.resolveDateFormats();
     for (SortKey key : request.hits().sort()) {
       resolver.listDefinitions(key.field());

@@ -1,6 +1,7 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.index.search.common.SearchBudget;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ public final class TrialPlan {
     SearchPlan result =
         kept != null && kept.lookup().getMapping().equals(mapping)
             ? kept
-            : SearchPlan.compileForShards(request, mapping);
+            : CompilationAccount.runCompilation(
+                budget, () -> SearchPlan.compileForShards(request, mapping));
     if (budget.isTrial()) {
       plan.set(result);
     }

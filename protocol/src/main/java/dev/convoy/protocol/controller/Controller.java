@@ -191,7 +191,9 @@ public final class Controller {
     update(nowMillis, retention::deleteExpiredIndices);
     update(nowMillis, RepositoryOperations::advanceOperations);
     update(nowMillis, restores::advanceIfDue);
-    update(nowMillis, deletedIndices::removeExpiredIfDue);
+    update(
+        nowMillis,
+        transaction -> deletedIndices.removeExpiredIfDue(transaction, catalogBudget.limitBytes()));
     update(nowMillis, retainedDeletions::releaseIfDue);
     update(nowMillis, shardExpiry::removeExpiredEntries);
   }

@@ -33,8 +33,28 @@ interface CompressedInput extends AutoCloseable {
     /** The search for another member consumes input, so the count is taken before it. */
     private int unbufferedBytes;
 
+    private boolean isReading;
+
     private Gzip(InputStream input) throws IOException {
       super(input, BUFFER_BYTES);
+    }
+
+    /** The superclass calls this method for each further member, which here becomes a loop. */
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      if (isReading || length == 0) {
+        return 0;
+      }
+      isReading = true;
+      try {
+        int count = 0;
+        while (count == 0) {
+          count = super.read(buffer, offset, length);
+        }
+        return count;
+      } finally {
+        isReading = false;
+      }
     }
 
     @Override

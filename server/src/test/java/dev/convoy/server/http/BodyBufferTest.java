@@ -51,6 +51,14 @@ class BodyBufferTest {
   }
 
   @Test
+  void readsPastAnyNumberOfEmptyGzipMembers() throws IOException {
+    byte[][] members = new byte[26_000][];
+    Arrays.fill(members, compress("gzip", new byte[0]));
+    members[members.length - 2] = compress("gzip", EVENT);
+    assertThat(decompress("gzip", members)).isEqualTo(EVENT);
+  }
+
+  @Test
   void refusesASecondDeflateStream() throws IOException {
     byte[] compressed = compress("deflate", EVENT);
     assertThatThrownBy(() -> decompress("deflate", compressed, compressed))

@@ -11,7 +11,6 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.Values;
-import dev.convoy.index.search.query.RegularExpressions;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
@@ -20,14 +19,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
-import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -44,8 +43,8 @@ final class IncludedTerms {
   private final FieldSource source;
   private final JsonNode include;
   private final JsonNode exclude;
-  private final @Nullable CharacterRunAutomaton includePattern;
-  private final @Nullable CharacterRunAutomaton excludePattern;
+  private final @Nullable TermPattern includePattern;
+  private final @Nullable TermPattern excludePattern;
   private final int partition;
   private final int partitionCount;
 
@@ -53,8 +52,8 @@ final class IncludedTerms {
     this.source = source;
     include = options.get("include");
     exclude = options.get("exclude");
-    includePattern = compilePattern("include", include);
-    excludePattern = compilePattern("exclude", exclude);
+    includePattern = parsePattern("include", include);
+    excludePattern = parsePattern("exclude", exclude);
     if (include.isObject()) {
       Options partitions = Options.parse("include", include, "partition", "num_partitions");
       partition = partitions.getCount("partition", Integer.MAX_VALUE);
@@ -69,6 +68,13 @@ final class IncludedTerms {
     }
   }
 
+  /** Throws a 400 for a pattern that is too complex. */
+  void compilePatterns() {
+    Stream.of(includePattern, excludePattern)
+        .filter(Objects::nonNull)
+        .forEach(TermPattern::getOrCompile);
+  }
+
   /** Returns {@code keys} without those that the options reject among the matches. */
   KeySource filterKeys(KeySource keys, ShardContext shard) throws IOException {
     if (include.isMissingNode() && exclude.isMissingNode()) {
@@ -80,6 +86,8 @@ final class IncludedTerms {
     if ((includePattern != null || excludePattern != null) && field.type() != FieldType.KEYWORD) {
       throw Fields.createTypeError(field, "a regular expression in include or exclude");
     }
+    Predicate<String> isIncluded = openMatcher(includePattern, true, shard);
+    Predicate<String> isExcluded = openMatcher(excludePattern, false, shard);
     Set<Object> included = parseValues(field, include, shard);
     Set<Object> excluded = parseValues(field, exclude, shard);
     long span = keys.getMaxKey() - keys.getMinKey();
@@ -107,7 +115,7 @@ final class IncludedTerms {
       Object value = formatter == null ? key : formatter.apply(key);
       if ((!include.isArray() || included.contains(value))
           && !excluded.contains(value)
-          && acceptsText(value.toString())) {
+          && acceptsText(value.toString(), isIncluded, isExcluded)) {
         accepted.add(candidates[i]);
         if (words != null) {
           long bit = candidates[i] - keys.getMinKey();
@@ -118,9 +126,20 @@ final class IncludedTerms {
     return new AcceptedKeys(keys, accepted, words);
   }
 
-  private boolean acceptsText(String text) {
-    return (includePattern == null || includePattern.run(text))
-        && (excludePattern == null || !excludePattern.run(text))
+  private static Predicate<String> openMatcher(
+      @Nullable TermPattern pattern, boolean defaultResult, ShardContext shard) {
+    if (pattern == null) {
+      return _ -> defaultResult;
+    }
+    TermPattern.Compiled compiled = pattern.getOrCompile();
+    shard.getBudget().reserveBytes(compiled.heapBytes());
+    return compiled.matcher();
+  }
+
+  private boolean acceptsText(
+      String text, Predicate<String> isIncluded, Predicate<String> isExcluded) {
+    return isIncluded.test(text)
+        && !isExcluded.test(text)
         && (partitionCount == 1
             || Math.floorMod(
                     StringHelper.murmurhash3_x86_32(new BytesRef(text), PARTITION_SEED),
@@ -137,12 +156,11 @@ final class IncludedTerms {
         : Set.of();
   }
 
-  private static @Nullable CharacterRunAutomaton compilePattern(String option, JsonNode value) {
+  private static @Nullable TermPattern parsePattern(String option, JsonNode value) {
     SearchLimits.checkLimit("[" + option + "] length", value.size(), SearchLimits.MAX_TERM_COUNT);
     return value.isContainer() || value.isMissingNode()
         ? null
-        : new CharacterRunAutomaton(
-            RegularExpressions.compilePattern(option, value.asString(), RegExp.ALL, 0));
+        : new TermPattern(option, value.asString());
   }
 
   /** {@code words} has a bit for each accepted key, counted from the lowest possible one. */

@@ -5,20 +5,22 @@ import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ConvoyException;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a pipeline aggregation adds to a bucket.
  *
- * @param keys the buckets that have the value of {@code min_bucket} or {@code max_bucket}
+ * @param keys the buckets that have the value of {@code min_bucket} or {@code max_bucket}. They are
+ *     formatted one at a time, as the response can take them.
  */
 record PipelineResult(
     String type,
     Map<String, Double> metrics,
-    @Nullable List<String> keys,
+    @Nullable Supplier<Stream<String>> keys,
     @Nullable DecimalFormat format) {
   static PipelineResult createValue(double value, @Nullable DecimalFormat format) {
     return new PipelineResult("simple_value", Map.of("value", value), null, format);
@@ -51,7 +53,9 @@ record PipelineResult(
           }
         });
     if (keys != null) {
-      context.json.writePOJOProperty("keys", keys);
+      context.json.writeArrayPropertyStart("keys");
+      keys.get().forEach(context.json::writeString);
+      context.json.writeEndArray();
     }
     context.json.writeEndObject();
   }

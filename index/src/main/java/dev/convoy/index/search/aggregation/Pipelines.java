@@ -2,6 +2,7 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.search.aggregator.Statistics;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ConvoyException;
 import java.text.DecimalFormat;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -93,9 +95,11 @@ final class Pipelines {
     }
     String type = getDefinition(name).getKey();
     JsonNode body = getDefinition(name).getValue();
-    List<String> paths = ParentPipeline.listPaths(body);
+    var paths = new TreeSet<>(ParentPipeline.listPaths(body));
     for (String other : listNames()) {
-      if (paths.stream().anyMatch(path -> path.equals(other) || path.startsWith(other + "."))) {
+      String firstMetricPath = paths.ceiling(other + ".");
+      if (paths.contains(other)
+          || (firstMetricPath != null && firstMetricPath.startsWith(other + "."))) {
         addSteps(other, level, parent, resolved, depth + 1);
       }
     }
@@ -136,7 +140,12 @@ final class Pipelines {
             .getValue()
             .putPipelineResult(
                 name,
-                summarizeValues(type, valuesByKey, key -> sibling.formatKey(key, context), format));
+                summarizeValues(
+                    type,
+                    valuesByKey,
+                    key -> sibling.formatKey(key, context),
+                    format,
+                    context.budget));
       }
       return buckets;
     };
@@ -146,7 +155,8 @@ final class Pipelines {
       String type,
       Map<Object, Double> valuesByKey,
       Function<Object, String> keyFormatter,
-      @Nullable DecimalFormat format) {
+      @Nullable DecimalFormat format,
+      SearchBudget budget) {
     var statistics = new Statistics();
     valuesByKey.values().forEach(statistics::addValue);
     String metric = type.substring(0, type.indexOf('_'));
@@ -159,11 +169,16 @@ final class Pipelines {
     if (metric.equals("avg") || metric.equals("sum")) {
       return PipelineResult.createValue(value, format);
     }
-    List<String> keys =
+    List<Object> keys =
         valuesByKey.entrySet().stream()
             .filter(entry -> entry.getValue() == value)
-            .map(entry -> keyFormatter.apply(entry.getKey()))
+            .map(Map.Entry::getKey)
             .toList();
-    return new PipelineResult("bucket_metric_value", Map.of("value", value), keys, format);
+    budget.reserveBytes((long) Long.BYTES * keys.size());
+    return new PipelineResult(
+        "bucket_metric_value",
+        Map.of("value", value),
+        () -> keys.stream().map(keyFormatter),
+        format);
   }
 }

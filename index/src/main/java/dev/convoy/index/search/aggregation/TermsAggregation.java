@@ -34,6 +34,7 @@ final class TermsAggregation extends BucketAggregation {
   @Override
   void resolveOwnFields(FieldLookup lookup) {
     source.resolve(lookup);
+    filter.compilePatterns();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.convoy.index.search.aggregator;
 
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.match.DocumentSet;
@@ -31,7 +32,11 @@ public final class FilterKeys implements KeySource {
     matches = new DocumentSet[shard.listLeaves().size()][queryCount];
     for (int index = 0; index < queryCount; index++) {
       var size = new QuerySize();
-      Query query = QueryCompiler.compile(queries.get(index), shard.getLookup(), nowMillis, size);
+      JsonNode clause = queries.get(index);
+      Query query =
+          CompilationAccount.runCompilation(
+              shard.getBudget(),
+              () -> QueryCompiler.compile(clause, shard.getLookup(), nowMillis, size));
       shard.getBudget().reserveBytes(size.getByteCount());
       var plan = new MatchPlan(TimeBoundedQuery.split(query), false);
       for (DocumentSet candidates : shard.listMatches()) {

@@ -11,9 +11,12 @@ import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.mapping.ObjectField;
 import dev.convoy.index.search.common.Fields;
+import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.Values;
+import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
@@ -21,13 +24,16 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -40,6 +46,7 @@ public final class FieldFetcher {
       new FieldFetcher(MissingNode.getInstance(), Mapping.EMPTY);
 
   private static final int MAX_FORMAT_COUNT = 8;
+  private static final int MAX_INITIAL_OUTPUT_BYTES = 4 << 10;
 
   private final Mapping mapping;
 
@@ -67,7 +74,7 @@ public final class FieldFetcher {
   }
 
   /** Returns the JSON of the hit's {@code fields} object, or no bytes if it has no value. */
-  byte[] fetchFields(byte[] source) {
+  byte[] fetchFields(byte[] source, SearchBudget budget) {
     if (selectionsByName.isEmpty()) {
       return Hit.NO_JSON;
     }
@@ -79,19 +86,61 @@ public final class FieldFetcher {
                 collector.valuesByColumn.put(
                     selections.getFirst().getColumnName(), new ArrayList<>()));
     SourceValues.visitSource(source, mapping, collector);
-    Map<String, List<?>> valuesByName = new LinkedHashMap<>();
-    selectionsByName.forEach(
-        (name, selections) -> {
-          List<Object> stored =
-              Objects.requireNonNull(
-                  collector.valuesByColumn.get(selections.getFirst().getColumnName()));
-          List<Object> values = new ArrayList<>();
-          selections.forEach(selection -> values.addAll(formatValues(selection, stored)));
-          if (!values.isEmpty()) {
-            valuesByName.put(name, values);
-          }
-        });
-    return valuesByName.isEmpty() ? Hit.NO_JSON : Json.MAPPER.writeValueAsBytes(valuesByName);
+    // Aliases and formats multiply a value, so each is formatted only as the output can take it.
+    try (SearchBudget outputBudget = budget.createChild()) {
+      var output = new JsonOutput(Math.min(2 * source.length, MAX_INITIAL_OUTPUT_BYTES));
+      output.limitGrowth(outputBudget);
+      JsonGenerator json = output.getGenerator();
+      json.writeStartObject();
+      boolean hasValue = false;
+      for (Map.Entry<String, List<Selection>> entry : selectionsByName.entrySet()) {
+        List<Selection> selections = entry.getValue();
+        List<Object> stored =
+            Objects.requireNonNull(
+                collector.valuesByColumn.get(selections.getFirst().getColumnName()));
+        hasValue |= writeField(entry.getKey(), selections, stored, json);
+      }
+      json.writeEndObject();
+      ByteWriter bytes = output.finish();
+      return hasValue ? bytes.toByteArray() : Hit.NO_JSON;
+    }
+  }
+
+  /** Returns false, and writes nothing, if the field has no value. */
+  private static boolean writeField(
+      String name, List<Selection> selections, List<Object> stored, JsonGenerator json) {
+    boolean hasValue = false;
+    for (Selection selection : selections) {
+      for (Iterator<?> values = formatValues(selection, stored); values.hasNext(); ) {
+        if (!hasValue) {
+          json.writeArrayPropertyStart(name);
+          hasValue = true;
+        }
+        writeValue(values.next(), json);
+      }
+    }
+    if (hasValue) {
+      json.writeEndArray();
+    }
+    return hasValue;
+  }
+
+  /** Jackson's serializers of containers would wrap the budget's exception in one of their own. */
+  private static void writeValue(Object value, JsonGenerator json) {
+    switch (value) {
+      case String text -> json.writeString(text);
+      case List<?> elements -> {
+        json.writeStartArray();
+        elements.forEach(element -> writeValue(element, json));
+        json.writeEndArray();
+      }
+      case Map<?, ?> properties -> {
+        json.writeStartObject();
+        properties.forEach((key, property) -> writeValue(property, json.writeName(key.toString())));
+        json.writeEndObject();
+      }
+      default -> json.writePOJO(value);
+    }
   }
 
   private void addSelections(String option, JsonNode body) {
@@ -157,24 +206,24 @@ public final class FieldFetcher {
     return false;
   }
 
-  private static List<?> formatValues(Selection selection, List<Object> values) {
+  private static Iterator<?> formatValues(Selection selection, List<Object> values) {
     MappedField field = selection.field;
     if (field.findConstant() != null) {
-      return List.of(field.findConstant());
+      return List.of(field.findConstant()).iterator();
     }
     if (field.conversion() instanceof Conversion.Flattened flattened) {
-      return formatLeaves(flattened, values);
+      return formatLeaves(flattened, values).iterator();
     }
-    Stream<Object> ordered = values.stream();
+    List<Object> ordered = values;
     if (selection.isDocValue) {
-      ordered = field.type().isStoredAsTerm() ? ordered.distinct() : ordered;
       ordered =
-          ordered.sorted(
-              field.type() == FieldType.GEO_POINT
-                  ? Comparator.comparingDouble(point -> ((Point) point).latitude)
-                  : Values::compare);
+          new ArrayList<>(field.type().isStoredAsTerm() ? new LinkedHashSet<>(values) : values);
+      ordered.sort(
+          field.type() == FieldType.GEO_POINT
+              ? Comparator.comparingDouble(point -> ((Point) point).latitude)
+              : Values::compare);
     }
-    return ordered.map(value -> formatValue(selection, value)).toList();
+    return ordered.stream().map(value -> formatValue(selection, value)).iterator();
   }
 
   /** The field itself has one object, with the values of each dotted key. */
@@ -202,10 +251,8 @@ public final class FieldFetcher {
           ? GeoEncodingUtils.decodeLatitude(GeoEncodingUtils.encodeLatitude(latitude))
               + ", "
               + GeoEncodingUtils.decodeLongitude(GeoEncodingUtils.encodeLongitude(longitude))
-          : Json.MAPPER
-              .createObjectNode()
-              .put("type", "Point")
-              .putPOJO("coordinates", List.of(longitude, latitude));
+          : new TreeMap<>(Map.of("type", "Point", "coordinates", List.of(longitude, latitude)))
+              .reversed();
     }
     if (!(value instanceof Long stored)) {
       return value.toString();

@@ -168,6 +168,7 @@ public final class HitQueue {
 
   private Hit fetchDocument(
       Hit hit, Source source, List<String> matchedQueries, SearchBudget budget) {
+    budget.checkDeadline();
     ShardSnapshot snapshot = source.snapshot();
     HitDecorator decorator = source.decorator();
     StoredDocument stored =
@@ -177,7 +178,7 @@ public final class HitQueue {
         hit.withDocument(
             request.source().apply(stored),
             decorator.highlighter().highlightSource(stored.source(), budget),
-            decorator.fields().fetchFields(stored.source()),
+            decorator.fields().fetchFields(stored.source(), budget),
             matchedQueries);
     budget.reserveBytes(reuseBytes(estimateDocumentBytes(fetched)));
     return fetched;

@@ -53,8 +53,12 @@ public final class NamedQueries {
       for (Map.Entry<String, MatchPlan> named : plansByName.entrySet()) {
         budget.checkDeadline();
         DocumentSet matches = named.getValue().filterDocuments(searcher, hits, budget);
+        if (matches == null) {
+          continue;
+        }
+        budget.reserveBytes((long) Long.BYTES * matches.getCount());
         for (int doc : docs) {
-          if (matches != null && matches.contains(doc)) {
+          if (matches.contains(doc)) {
             namesBySeqNo
                 .computeIfAbsent(columns.getSeqNos().get(doc), _ -> new ArrayList<>())
                 .add(named.getKey());

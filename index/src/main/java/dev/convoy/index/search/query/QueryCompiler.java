@@ -1,5 +1,6 @@
 package dev.convoy.index.search.query;
 
+import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
@@ -129,6 +130,7 @@ public final class QueryCompiler {
 
   private Query dispatchClause(JsonNode clause, int depth) {
     termQueries.size().checkLimit();
+    CompilationAccount.chargeStep(0);
     SearchLimits.checkLimit("query nesting depth", depth, SearchLimits.MAX_NESTING_DEPTH);
     if (clauseCount++ > SearchLimits.MAX_CLAUSE_COUNT) {
       throw createClauseLimitError();

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.query;
 
+import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.apache.lucene.util.Accountable;
 
 /**
  * Estimates the heap of one query while it is compiled. Clauses, fields and tokens multiply, so
- * their separate limits do not bound it.
+ * their separate limits do not bound it. Each addition is a step of the {@link CompilationAccount}.
  */
 public final class QuerySize {
   private static final long MAX_BYTES = 64 << 20;
@@ -19,6 +20,7 @@ public final class QuerySize {
   private static final int TERM_BYTES = 2 << 10;
 
   private static final int SET_MEMBER_BYTES = 32;
+  private static final int EXISTS_BYTES = 96;
 
   private long byteCount;
 
@@ -28,27 +30,30 @@ public final class QuerySize {
 
   /** Adds a query that contains none that was added before, and returns it. */
   <T extends Query> T addQuery(T query) {
-    if (query instanceof Accountable automaton) {
-      byteCount += TERM_BYTES + automaton.ramBytesUsed();
-    } else {
-      byteCount +=
-          (long) TERM_BYTES
-              * switch (query) {
-                case PhraseQuery phrase -> phrase.getTerms().length;
-                case PhrasePrefixQuery phrase -> phrase.countTerms();
-                case BooleanQuery bool -> bool.clauses().size();
-                default -> 1;
-              };
-    }
-    checkLimit();
+    addBytes(
+        switch (query) {
+          case Accountable automaton -> TERM_BYTES + automaton.ramBytesUsed();
+          case PhraseQuery phrase -> (long) TERM_BYTES * phrase.getTerms().length;
+          case PhrasePrefixQuery phrase -> (long) TERM_BYTES * phrase.countTerms();
+          case BooleanQuery bool -> (long) TERM_BYTES * bool.clauses().size();
+          case ExistsQuery _ -> EXISTS_BYTES;
+          default -> TERM_BYTES;
+        });
     return query;
   }
 
   void addSet(List<String> values) {
+    long setBytes = 0;
     for (String value : values) {
-      byteCount += SET_MEMBER_BYTES + value.length();
+      setBytes += SET_MEMBER_BYTES + value.length();
     }
+    addBytes(setBytes);
+  }
+
+  private void addBytes(long addedBytes) {
+    byteCount += addedBytes;
     checkLimit();
+    CompilationAccount.chargeStep(addedBytes);
   }
 
   void checkLimit() {

@@ -4,6 +4,7 @@ import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ConvoyException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.lucene.util.UnicodeUtil;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.RegExp;
@@ -16,6 +17,18 @@ public final class RegularExpressions {
   /** Returns a deterministic automaton, or throws a 400 that names {@code option}. */
   public static Automaton compilePattern(
       String option, String pattern, int syntaxFlags, int matchFlags) {
+    return processPattern(
+        option,
+        pattern,
+        () -> new AutomatonBuilder(option).compile(parsePattern(pattern, syntaxFlags, matchFlags)));
+  }
+
+  /** Throws the 400 of {@link #compilePattern} for a pattern that is too long or malformed. */
+  public static void checkSyntax(String option, String pattern, int syntaxFlags) {
+    var _ = processPattern(option, pattern, () -> parsePattern(pattern, syntaxFlags, 0));
+  }
+
+  private static <T> T processPattern(String option, String pattern, Supplier<T> operation) {
     SearchLimits.checkLimit(
         "[" + option + "] length", pattern.length(), SearchLimits.MAX_PATTERN_LENGTH);
     // Lucene's parser recurses at each one, and a valid pattern has to close them all.
@@ -24,7 +37,7 @@ public final class RegularExpressions {
         pattern.chars().filter(character -> character == '(').count(),
         SearchLimits.MAX_PATTERN_LENGTH / 2);
     try {
-      return new AutomatonBuilder(option).compile(parsePattern(pattern, syntaxFlags, matchFlags));
+      return operation.get();
     } catch (IllegalArgumentException | TooComplexToDeterminizeException invalid) {
       throw ConvoyException.illegalArgument(
           "invalid [%s] [%.64s]: %s".formatted(option, pattern, invalid.getMessage()));

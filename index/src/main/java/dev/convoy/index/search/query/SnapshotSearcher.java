@@ -153,7 +153,9 @@ public final class SnapshotSearcher extends IndexSearcher {
   @Override
   public Weight createWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
     budget.checkDeadline();
-    return TermSetWeight.wrapIfNeeded(super.createWeight(query, scoreMode, boost), query, budget);
+    Weight weight = super.createWeight(query, scoreMode, boost);
+    return TermSetWeight.wrapIfNeeded(
+        SloppyPhraseWeight.wrapIfNeeded(weight, query, budget), query, budget);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.mapping.ObjectField;
 import dev.convoy.index.mapping.Rounding;
 import dev.convoy.index.mapping.ZoneNameMismatchException;
+import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
@@ -371,7 +372,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
       return size.addQuery(
           new TermCodec(field).createRange(new Bound(null, true), new Bound(null, true)));
     }
-    return new ExistsQuery(field.columnName());
+    return size.addQuery(new ExistsQuery(field.columnName()));
   }
 
   private static boolean selectsField(String pattern, String name) {
@@ -559,6 +560,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
   /** No document has a term that the type of its field cannot hold. */
   private void reportInvalidTerm(String name, String text, ConvoyException error, boolean lenient) {
     size.checkLimit();
+    CompilationAccount.chargeStep(0);
     if (!lenient) {
       lookup.reportMismatch(name + ":" + text, error);
     }

@@ -5,6 +5,7 @@ import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.mapping.ZoneNameMismatchException;
+import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
@@ -71,6 +72,7 @@ record TextQueries(TermQueries terms) {
             && !(invalidValue instanceof NotIndexedException)
             && !(invalidValue instanceof ZoneNameMismatchException)
             && !invalidValue.hasCode(ErrorCode.TOO_MANY_CLAUSES)) {
+          CompilationAccount.chargeStep(0);
           return MatchNoDocsQuery.INSTANCE;
         }
         throw invalidValue;

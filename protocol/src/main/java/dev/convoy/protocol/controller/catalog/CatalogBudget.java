@@ -5,7 +5,10 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.snapshot.Restore;
 
 /**
  * Refuses commands that grow the catalog past its share of the heap. Resources may take half of
@@ -26,7 +29,28 @@ public record CatalogBudget(long limitBytes) {
       checkLimit(
           "catalog_documents", oldSize.resourceBytes(), newSize.resourceBytes(), limitBytes / 2);
       checkLimit("catalog", oldSize.getTotalBytes(), newSize.getTotalBytes(), limitBytes);
+    } else if (command.getSnapshot().hasStartRestore()) {
+      checkLimit("catalog", projectBytes(before), projectBytes(after), limitBytes);
     }
+  }
+
+  /**
+   * Returns the size of the catalog once the running restores have published their indices. It
+   * omits the deleted indices whose copies are retained, so that none prevents its own restore.
+   */
+  private static long projectBytes(ClusterState state) {
+    CatalogSize size = state.catalogSize();
+    for (IndexInfo index : state.indices().values()) {
+      if (ClusterState.isDeleted(index)) {
+        size = size.countIndex(index, -1);
+      }
+    }
+    for (DetachedIndex detached : state.detachedIndices().values()) {
+      if (Restore.isRunning(detached)) {
+        size = size.countIndex(detached.getIndex(), 1);
+      }
+    }
+    return size.getTotalBytes();
   }
 
   /** Returns whether {@code command} is refusable, and has left {@code after} above the limit. */

@@ -111,9 +111,10 @@ public final class DeletedIndices {
 
   /**
    * Removes the snapshots that have expired, except those that a restore is reading, and the local
-   * ones that have lost their copies or fill a disk.
+   * ones that have lost their copies or fill a disk. A snapshot also expires once the mappings that
+   * only later ones have exceed {@code maxMappingBytes}.
    */
-  public void removeExpiredIfDue(Transaction transaction) {
+  public void removeExpiredIfDue(Transaction transaction, long maxMappingBytes) {
     if (transaction.getState().detachedIndices().isEmpty()
         || !expiryInterval.isDue(transaction.getRunningMillis())) {
       return;
@@ -134,6 +135,8 @@ public final class DeletedIndices {
                 && (!lowDiskNodes.isEmpty()
                     || !DeletedSnapshot.hasCopies(state, index.getIndex().getUuid()));
     if (state.detachedIndices().size() <= MAX_INDEX_COUNT
+        && new RetainedMappings(state).addIndices(state.detachedIndices().values())
+            <= maxMappingBytes
         && state.detachedIndices().values().stream()
             .filter(DetachedIndex::hasDeletion)
             .noneMatch(mayExpireEarly.or(index -> index.getRunningMillis() <= maxDeletedMillis))) {
@@ -146,8 +149,10 @@ public final class DeletedIndices {
     ToLongFunction<DeletedSnapshot> deletedMillis =
         snapshot -> snapshot.indices().getFirst().getRunningMillis();
     List<DeletedSnapshot> onLowDisks = new ArrayList<>();
+    List<DeletedSnapshot> oldestFirst =
+        unused.values().stream().sorted(Comparator.comparingLong(deletedMillis)).toList();
     for (DeletedSnapshot snapshot :
-        unused.values().stream().sorted(Comparator.comparingLong(deletedMillis)).toList()) {
+        removeAboveMappingLimit(transaction, oldestFirst, maxMappingBytes)) {
       if (deletedMillis.applyAsLong(snapshot) <= maxDeletedMillis
           || transaction.getState().detachedIndices().size() > MAX_INDEX_COUNT
           || snapshot.lacksCopies(state)) {
@@ -165,6 +170,25 @@ public final class DeletedIndices {
           lowDiskNodes);
       removeSnapshot(transaction, snapshot);
     }
+  }
+
+  /** Returns the snapshots that remain. */
+  private static List<DeletedSnapshot> removeAboveMappingLimit(
+      Transaction transaction, List<DeletedSnapshot> oldestFirst, long maxMappingBytes) {
+    var mappings = new RetainedMappings(transaction.getState());
+    int firstKept = oldestFirst.size();
+    for (long keptBytes = 0; firstKept > 0 && keptBytes <= maxMappingBytes; ) {
+      keptBytes = mappings.addIndices(oldestFirst.get(--firstKept).indices());
+    }
+    for (DeletedSnapshot snapshot : oldestFirst.subList(0, firstKept)) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "snapshot [{0}] expires early, because the mappings of later ones exceed {1} bytes",
+          snapshot.getName(),
+          maxMappingBytes);
+      removeSnapshot(transaction, snapshot);
+    }
+    return oldestFirst.subList(firstKept, oldestFirst.size());
   }
 
   /** A snapshot that loses its copies during the verification of a commit keeps that commit. */

@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.PutMapping;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.SnapshotCommand;
+import dev.convoy.model.proto.StartRestore;
 import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.snapshot.DeletedSnapshot;
+import java.time.Duration;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +86,51 @@ class CatalogBudgetTest {
     assertThat(getCatalogBytes()).isZero();
   }
 
+  @Test
+  void restoreIsRefusedIfItDoesNotFitBesideTheRunningOnes() {
+    addObjectStores();
+    home.create("orders");
+    long indexBytes = getCatalogBytes();
+    home.deleteIndex("orders");
+    home.getController().setCatalogLimit(indexBytes);
+
+    startRestore(1, "first");
+    assertRefused("catalog", () -> startRestore(2, "second"));
+  }
+
+  @Test
+  void oldestDeletedSnapshotsExpireOnceTheirMappingsExceedTheLimit() {
+    addObjectStores();
+    home.getController().setCatalogLimit(5 * TEXT_LENGTH / 2);
+    for (String index : List.of("a", "b", "c", "d", "d-copy", "e")) {
+      home.create(index);
+      putLargeMapping(index, index.substring(0, 1));
+      home.deleteIndex(index);
+      home.advance(Duration.ofSeconds(2));
+    }
+    // The mapping of "e" is still in the catalog, with the retained copies of its index.
+    assertThat(DeletedSnapshot.listSnapshots(home.getState()).values())
+        .extracting(snapshot -> snapshot.indices().getFirst().getIndex().getName())
+        .containsExactlyInAnyOrder("b", "c", "d", "d-copy", "e");
+  }
+
+  private void addObjectStores() {
+    home.update(
+        transaction -> {
+          for (NodeInfo node : transaction.getState().nodes().values()) {
+            transaction.putNode(node.toBuilder().setHasObjectStore(true).build());
+          }
+        });
+  }
+
+  private void startRestore(long id, String target) {
+    var restore = StartRestore.newBuilder().setId(id).setSnapshot("orders").setTarget(target);
+    home.execute(
+        Command.newBuilder()
+            .setSnapshot(
+                SnapshotCommand.newBuilder().setStartRestore(restore.setAllowsPartial(true))));
+  }
+
   private long getCatalogBytes() {
     return home.getState().catalogSize().getTotalBytes();
   }
@@ -92,12 +143,17 @@ class CatalogBudgetTest {
   }
 
   private void putLargeMapping(String index) {
+    putLargeMapping(index, "x");
+  }
+
+  private void putLargeMapping(String index, String letter) {
     home.execute(
         Command.newBuilder()
             .setPutMapping(
                 PutMapping.newBuilder()
                     .addIndexUuids(home.getIndex(index).getUuid())
-                    .setMappingJson("{\"properties\":{\"" + "x".repeat(TEXT_LENGTH) + "\":{}}}")));
+                    .setMappingJson(
+                        "{\"properties\":{\"" + letter.repeat(TEXT_LENGTH) + "\":{}}}")));
   }
 
   private void assertRefused(String budgetName, ThrowingCallable command) {

@@ -177,12 +177,18 @@ public record ReadCoordinator(
       }
       throw createCatalogError(violation, catalog);
     }
-    Plan<R> plan;
+    Plan<R> planned;
     try {
-      plan = separateCheckpointShards(planner.apply(state, catalog), options.minCheckpoint());
+      planned = executor.tryPlanRead(budget, () -> planner.apply(state, catalog));
     } catch (ConvoyException error) {
       throw error.isIndexNotFound() ? new MissingTargetException(error, catalog) : error;
     }
+    if (planned == null) {
+      executor.getMetrics().increment(ReadMetrics.Counter.RESTARTS);
+      return CompletableFuture.completedFuture(budget)
+          .thenComposeAsync(_ -> runAttempt(options, planner, budget, period, isFirst), executor);
+    }
+    Plan<R> plan = separateCheckpointShards(planned, options.minCheckpoint());
     if (options.minCheckpoint().isPresent()
         && catalog.stalenessNanos() > requestAgeNanos
         && (plan.read.mayQueryAliases()

@@ -4,6 +4,7 @@ import dev.convoy.index.search.FieldResolver;
 import dev.convoy.index.search.InnerHits;
 import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchRequest;
+import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.model.ClusterState;
 import dev.convoy.protocol.read.Freshness;
@@ -45,9 +46,12 @@ public record SearchService(ReadCoordinator coordinator, SearchPlanner planner) 
         current -> new ReadCoordinator.Plan<>(new MappingRead(), target.listShards(current)),
         read -> {
           read.checkFailures(options);
-          return FieldResolver.resolveMappings(
-              SearchRead.addAliases(search, read.state()),
-              MappingRead.listNewestFirst(read.results()));
+          return CompilationAccount.runCompilation(
+              read.budget(),
+              () ->
+                  FieldResolver.resolveMappings(
+                      SearchRead.addAliases(search, read.state()),
+                      MappingRead.listNewestFirst(read.results())));
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.server.read.local;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.SearchBudget;
@@ -9,6 +10,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RefreshedWrites;
@@ -365,28 +367,38 @@ public record LocalReader(
     var shared =
         new SharedSnapshot(
             ShardReadException.attributeFailure(shardId, copy.getIndex()::acquireSnapshot));
-    // The lineage of a shard that was just loaded costs a disk read.
-    if (target.hasCheckpoint()
-        && !MinCheckpoint.isReached(
-            target.minEnd(),
-            target.minMarks(),
-            shared.getSnapshot().getEnd(),
-            shared.getSnapshot().getLineage())) {
-      shared.release();
-      return copyAdmission.createViolationFailure(
-          target, Violation.BEFORE_CHECKPOINT, requirements.promise(), freshness);
+    boolean isAdded = false;
+    try {
+      ShardSnapshot snapshot = shared.getSnapshot();
+      if (target.hasCheckpoint()
+          && !MinCheckpoint.isReached(
+              target.minEnd(), target.minMarks(), snapshot.getEnd(), readLineage(snapshot))) {
+        return copyAdmission.createViolationFailure(
+            target, Violation.BEFORE_CHECKPOINT, requirements.promise(), freshness);
+      }
+      if (requiredWrites != null
+          && !MinCheckpoint.isReached(
+              requiredWrites.getEnd(),
+              SkippedRefreshes.parseMarks(requiredWrites),
+              snapshot.getEnd(),
+              readLineage(snapshot))) {
+        return copyAdmission.createUnavailableFailure(
+            target, "lacks a write that a refresh has confirmed");
+      }
+      isAdded = true;
+      opened.addShard(new OpenShard(index, shared, freshness));
+      return null;
+    } finally {
+      if (!isAdded) {
+        shared.release();
+      }
     }
-    if (requiredWrites != null
-        && !MinCheckpoint.isReached(
-            requiredWrites.getEnd(),
-            SkippedRefreshes.parseMarks(requiredWrites),
-            shared.getSnapshot().getEnd(),
-            shared.getSnapshot().getLineage())) {
-      shared.release();
-      return copyAdmission.createUnavailableFailure(
-          target, "lacks a write that a refresh has confirmed");
-    }
-    opened.addShard(new OpenShard(index, shared, freshness));
-    return null;
+  }
+
+  /**
+   * The lineage of a shard that was just loaded costs a disk read, which may also abort a trial.
+   */
+  private static LogLineage readLineage(ShardSnapshot snapshot) {
+    return ShardReadException.attributeFailure(snapshot.getShardId(), snapshot::getLineage);
   }
 }

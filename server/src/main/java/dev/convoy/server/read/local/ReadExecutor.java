@@ -1,5 +1,6 @@
 package dev.convoy.server.read.local;
 
+import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.model.ConvoyException;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The threads that run reads. Limiting the reads in progress bounds their queue. */
 public final class ReadExecutor implements Executor, AutoCloseable {
@@ -166,6 +168,15 @@ public final class ReadExecutor implements Executor, AutoCloseable {
 
   public SearchBudget createBudget(long deadlineNanos, BooleanSupplier cancellation) {
     return new SearchBudget(resources, deadlineNanos, cancellation);
+  }
+
+  /**
+   * Runs {@code planner}, which must be repeatable, within {@code budget}. Returns null if it takes
+   * too long for the calling thread, and must start over on a search thread.
+   */
+  public <T> @Nullable T tryPlanRead(SearchBudget budget, Supplier<T> planner) {
+    Supplier<T> attempt = () -> CompilationAccount.runCompilation(budget, planner);
+    return isSearchThread() ? attempt.get() : budget.runTrial(MAX_INLINE_NANOS, attempt);
   }
 
   /**
