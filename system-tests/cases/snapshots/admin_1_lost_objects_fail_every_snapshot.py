@@ -9,6 +9,7 @@ Actual: both fail. An attempt ends at its first damaged shard, so it has only th
 """
 import json
 import os
+import pathlib
 
 from common import Cluster, call_api, log_message, send_request
 from scenarios import IS_CONTROL, list_objects, read_sources, run_case, wait_for_green
@@ -26,7 +27,8 @@ def take_snapshots_after_loss(cluster: Cluster, home: int) -> tuple[bool, str]:
     paths = list_objects(cluster)
     for path in paths:
         if not IS_CONTROL or os.path.dirname(path) == os.path.dirname(paths[0]):
-            os.unlink(path)
+            # The node may have collected an object of a replaced commit since the listing.
+            pathlib.Path(path).unlink(missing_ok=True)
     register_repository(cluster, "home")
     for number in range(SNAPSHOT_COUNT):
         status, response = send_request(home, "PUT", f"/_snapshot/backups/nightly-{number}?wait_for_completion=true", timeout=120)
