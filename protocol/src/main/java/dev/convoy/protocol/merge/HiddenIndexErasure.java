@@ -1,5 +1,6 @@
 package dev.convoy.protocol.merge;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.HighWaterMarks;
@@ -7,6 +8,7 @@ import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.RecordedOperation;
@@ -118,12 +120,23 @@ public final class HiddenIndexErasure {
 
   private void eraseDeleted(Map<String, DocumentOrigins> documents, MergeHost.Continuation next)
       throws IOException {
+    IndexInfo hidden =
+        host.getState().indices().getOrDefault(shardId.indexUuid(), IndexInfo.getDefaultInstance());
+    if (hidden.getFromJoiner() && !hidden.hasJoinBranch() && !hidden.getWasJoined()) {
+      // The documents have yet to get their place among the target's writes.
+      hasDeferredDelete = true;
+      next.run();
+      return;
+    }
     List<Conflict> versions =
         documents.entrySet().stream()
             .map(
                 entry ->
                     Conflict.create(
-                        shardId, DocumentRecord.createAbsent(entry.getKey()), entry.getValue(), ""))
+                        shardId,
+                        DocumentRecord.createAbsent(entry.getKey()),
+                        getOriginsInTarget(hidden, entry.getValue()),
+                        ""))
             .toList();
     var erasure = new ConflictErasure(host, versions);
     erasure.findErasedEntries(
@@ -133,9 +146,26 @@ public final class HiddenIndexErasure {
           erased.forEach(
               version ->
                   changes.put(
-                      version.documentId(), record -> createTombstone(record, version.version())));
+                      version.documentId(),
+                      record ->
+                          createTombstone(
+                              record,
+                              record.origins().streamOrigins().reduce(Origin.NONE, Origin::max))));
           changeDocuments(documents, changes, next);
         });
+  }
+
+  /**
+   * Returns the origins with which the target's deletes are compared. The target stores a joiner's
+   * document as a put in the join branch, after every earlier delete of its id.
+   */
+  static DocumentOrigins getOriginsInTarget(IndexInfo hidden, DocumentOrigins origins) {
+    if (!hidden.getFromJoiner() || !hidden.hasJoinBranch()) {
+      return origins;
+    }
+    var branch =
+        new Branch(hidden.getJoinBranch().getEpoch(), hidden.getJoinBranch().getIncarnation());
+    return DocumentOrigins.NONE.applyPut(new Origin(branch, 0), EventVersion.NONE);
   }
 
   /**
