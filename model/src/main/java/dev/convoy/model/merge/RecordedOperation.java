@@ -3,6 +3,7 @@ package dev.convoy.model.merge;
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.Origin;
 import java.util.ArrayList;
@@ -73,6 +74,10 @@ public record RecordedOperation(
     Origin origin = Origin.readFrom(input);
     int flags = input.readByte();
     Kind kind = Kind.values()[flags & FIELD_MASK];
+    int versionType = (flags >> VERSION_TYPE_SHIFT) & FIELD_MASK;
+    if (versionType >= VersionType.values().length) {
+      throw new CorruptDataException("unknown version type " + versionType);
+    }
     long version = input.readVarLong() + UNKNOWN_VERSION;
     var paths = new ArrayList<FieldPath>();
     boolean hasPaths = kind == Kind.UPDATE || kind == Kind.NOOP;
@@ -83,7 +88,7 @@ public record RecordedOperation(
         origin,
         kind,
         version,
-        VersionType.values()[(flags >> VERSION_TYPE_SHIFT) & FIELD_MASK],
+        VersionType.values()[versionType],
         (flags & IS_REFUSED) != 0,
         paths,
         (flags & HAS_VALUES) == 0 ? ByteString.EMPTY : ByteString.copyFrom(input.readByteArray()));
