@@ -65,6 +65,7 @@ final class ControllerNode implements Closeable {
   private volatile @Nullable LeaderSession session;
   private volatile Upgrades upgrades = new Upgrades(System.nanoTime());
   private volatile List<String> upgradeBlockers = List.of();
+  private volatile Runnable leaderMessageListener = () -> {};
   private volatile boolean started;
   private volatile boolean closed;
 
@@ -154,6 +155,11 @@ final class ControllerNode implements Closeable {
             > sender.getControllersCount() / 2;
   }
 
+  /** {@code listener} runs for each message from the Raft leader, and must not block. */
+  void setLeaderMessageListener(Runnable listener) {
+    leaderMessageListener = listener;
+  }
+
   void trustDisk() {
     supervisor.trustDisk();
   }
@@ -187,6 +193,12 @@ final class ControllerNode implements Closeable {
     }
     // A term read from an old disk must not confirm a deposed leader.
     RaftMember raft = supervisor.findMember();
+    if (raft != null
+        && !raft.getVoteGuard().isPollComplete()
+        && raft.getMembers().contains(sender.node())) {
+      // The poll needs a follower's address, which the configuration may lack.
+      controllers.addIfAbsent(sender.node(), sender.address());
+    }
     long term = raft == null ? 0 : raft.getTerm();
     return ControllerStatus.newBuilder()
         .setRaftTerm(raft != null && raft.getVoteGuard().isTermCurrent(term) ? term : 0)
@@ -227,6 +239,9 @@ final class ControllerNode implements Closeable {
     RaftMember raft = supervisor.findMember();
     if (raft == null) {
       throw RaftRpc.createUnavailableError("the Raft server is not running");
+    }
+    if (raft.getLeaderName().equals(sender.node())) {
+      leaderMessageListener.run();
     }
     return raft.handleRequest(payload);
   }

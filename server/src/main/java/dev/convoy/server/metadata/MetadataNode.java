@@ -155,6 +155,10 @@ public final class MetadataNode implements MetadataService, Closeable {
           controllers.recordState(state);
           node.heartbeats.startMissing();
         });
+    if (node.controller != null) {
+      // The configuration may not list that leader, and the node has no state until it finds it.
+      node.controller.setLeaderMessageListener(node.heartbeats::startMissing);
+    }
     node.heartbeats.startMissing();
     return node;
   }

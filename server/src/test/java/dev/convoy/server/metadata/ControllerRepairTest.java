@@ -325,6 +325,19 @@ class ControllerRepairTest {
   }
 
   @Test
+  void controllerThatListsOnlyItselfRegistersWithTheLeaderThatItFollows() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 1)) {
+      growToThreeControllers(cluster);
+      cluster.stop(0);
+      assertCommits(cluster, 1);
+
+      MetadataNode restarted = cluster.start(0, 1);
+
+      assertThat(restarted.register(RegisterNode.getDefaultInstance())).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  @Test
   void controllerThatReturnsAfterARevivalCopiesTheRevivedMetadata() throws Exception {
     try (var cluster = new InProcessCluster("home", directory, 3)) {
       waitForEqualLogs(cluster, 0);
@@ -480,6 +493,12 @@ class ControllerRepairTest {
     cluster.stop(0);
     cluster.copyDisk(0, directory.resolve("backup"));
     InProcessCluster.register(cluster.start(0), 0);
+    growToThreeControllers(cluster);
+    cluster.stopAll();
+    cluster.replaceDisk(0, directory.resolve("backup"));
+  }
+
+  private void growToThreeControllers(InProcessCluster cluster) throws Exception {
     for (int index = 1; index < 3; index++) {
       cluster.assignNewPort(index);
       InProcessCluster.register(cluster.start(index), 0);
@@ -488,8 +507,6 @@ class ControllerRepairTest {
     waitForLeaderProblem(cluster, null);
     assertCommits(cluster, 0);
     waitForEqualLogs(cluster, 1);
-    cluster.stopAll();
-    cluster.replaceDisk(0, directory.resolve("backup"));
   }
 
   private static void waitForEqualLogs(InProcessCluster cluster, int index) {
