@@ -13,7 +13,7 @@ class ControllerMutationTest extends MutationTestCase {
         new Mutation(
             "a controller ignores the logs that its poll showed",
             "controller.raft.VoteGuard",
-            "&& lastEntry.compareTo(minLastEntry) >= 0 && (isPreVote",
+            "&& !isLogBehind(lastEntry) && (isPreVote",
             "&& (isPreVote"),
         new Mutation(
                 "a witness confirms every stop",
