@@ -122,7 +122,7 @@ final class CompletenessMonitor {
       if (!isMergeOutstanding
           && !Leadership.isFenced(cluster)
           && !mayExcludeRunningMember(cluster, nowNanos)
-          && (!BootPositions.mayRevealLostWrites(cluster)
+          && (!BootPositions.mayRevealLostWrites(transaction.getState())
               || cluster.getLeadership().getLossAccepted())
           && trustedUntilNanos > nowNanos + MIN_REMAINING_NANOS) {
         Completeness.markComplete(transaction);

@@ -271,6 +271,14 @@ class MembershipWithoutGroupTest {
     var home = new Cluster("home", "east");
     startFollower("east");
     runSeconds(5);
+    home.fixture.update(
+        transaction ->
+            transaction
+                .getState()
+                .nodes()
+                .values()
+                .forEach(
+                    node -> transaction.putNode(node.toBuilder().setHasObjectStore(true).build())));
     home.boot();
     home.submitRecord(LeaderRecords.createRecord(home.getInfo()));
     runSeconds(30);

@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.BootInfo;
 import dev.convoy.model.proto.BootPosition;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.List;
 
@@ -26,10 +27,13 @@ public final class BootPositions {
 
   /**
    * Returns whether the object store may yet reveal that this cluster has forgotten writes of an
-   * epoch that it led. Only a cluster that has had a member knows that it has a store.
+   * epoch that it led. Only a cluster that has had a member knows that it has a store. Once no node
+   * has the store in its configuration, none can ask it.
    */
-  public static boolean mayRevealLostWrites(ClusterInfo cluster) {
+  public static boolean mayRevealLostWrites(ClusterState state) {
+    ClusterInfo cluster = state.cluster();
     return cluster.getLeadership().getHasLeaderRecord()
+        && state.nodes().values().stream().anyMatch(NodeInfo::getHasObjectStore)
         && cluster.getBoot().getUncheckedEndsList().stream()
             .anyMatch(end -> end.getUnprovenEpoch() != 0);
   }
