@@ -195,8 +195,16 @@ class ControllerRepairTest {
 
       cluster.stop(leader);
 
-      waitForProblem(cluster, first, "cannot use the Raft files");
-      waitForProblem(cluster, second, "Raft");
+      // The survivor that starts the election fails first, and the other may never have to vote.
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(List.of(first, second))
+                      .map(index -> cluster.getNode(index).getControllerAdministration())
+                      .map(ControllerAdministration::findLocalProblem)
+                      .allMatch(problem -> problem != null && problem.contains("Raft"))
+                      .anyMatch(problem -> problem.contains("cannot use the Raft files")));
       IOUtils.rm(firstObstacle, secondObstacle);
       assertCommits(cluster, first);
     }

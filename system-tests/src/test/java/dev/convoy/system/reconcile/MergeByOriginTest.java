@@ -138,6 +138,18 @@ class MergeByOriginTest {
     cluster.getControl().heal();
 
     String query = "{\"query\":{\"range\":{\"weight\":{\"gte\":5,\"lte\":6}}}}";
+    // The leader's type truncates the fractions, so reads of the field are incomplete.
+    waitUntilAsserted(
+        () -> {
+          JsonNode response = east.post("/parcels/_count", query);
+          assertThat(response.required("count").asInt()).isEqualTo(13);
+          assertThat(response.requiredAt("/_freshness/incomplete").asBoolean()).isTrue();
+          assertThat(east.post("/parcels/_count?max_staleness=5s", null).required("count").asInt())
+              .isEqualTo(13);
+        });
+
+    east.post("/_failover/accept_loss", null);
+
     for (RestClient client : List.of(east, home)) {
       waitUntilAsserted(
           () ->
