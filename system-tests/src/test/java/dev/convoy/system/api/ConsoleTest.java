@@ -107,6 +107,11 @@ class ConsoleTest {
     home.post(path + "/_doc", event);
     home.put(path + "/_settings", Map.of("index.retention_lease.period", "1s"));
     cluster.waitUntilConverged(STALE_STREAM);
+    // A lease that is recorded after the pause would be taken for one that has expired.
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(home.get(path + "/_checkpoints").findValuesAsString("retention_leases"))
+                .containsOnly("1"));
     east.post(path + "/_ccr/pause_follow", null);
     TestCluster.waitUntilAsserted(
         () ->
