@@ -169,6 +169,7 @@ The [manual](../README.md#manual) describes today's.
 | [scale](scale.md) | Runs on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits |
 | [state-distribution](state-distribution.md) | Large changes of the cluster state on many nodes |
+| [cost-of-the-fixes-after-0.4.0](cost-of-the-fixes-after-0.4.0.md) | The main job against 0.4.0, and the new waits |
 | [benchmark-oracle](benchmark-oracle.md) | Checking every answer without slowing the load |
 | [link-emulator](link-emulator.md) | Zones and regions on one machine |
 
@@ -184,6 +185,7 @@ The [manual](../README.md#manual) describes today's.
 | [manual-procedures-under-load](manual-procedures-under-load.md) | The runbooks under load |
 | [audit](audit.md) | A model's independent check of the promises |
 | [promises](promises.md) | The promises of 0.4.0, and a second independent check of them |
+| [leads-after-0.4.0](leads-after-0.4.0.md) | Untested leads, partial fixes and gaps in the checks |
 | [test-time](test-time.md) | Running all tests from one queue |
 | [package-structure](package-structure.md) | Splitting the largest packages |
 | [manual](manual.md) | What the manual keeps, the changelog, the link check and third-party notices |

@@ -1,0 +1,40 @@
+# What the fixes after 0.4.0 cost
+
+Each bug's file has its own cost. This entry has the measurement of the main job, and the waits that an operator can meet.
+
+## Speed
+
+`bin/convoy bench --streams 400 --rate 150000` ran three times for each build, alternately, on a virtual machine with 32 EPYC cores and no other work.
+The candidate was 797e3ae6. It has the request leases, but not their later caps or the [compilation budget](compilation-budget.md). No run had a failed request or a wrong answer.
+
+| Run | Build | CPU per event under load, us | In all, us | p99 acknowledgement, ms | p99 search, ms | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 141 | 231 | 107 | 80 | 257 |
+| 2 | Candidate | 133 | 215 | 104 | 53 | 116 |
+| 3 | 0.4.0 | 132 | 222 | 533 | 329 | 378 |
+| 4 | Candidate | 164 | 280 | 472 | 5,050 | 1,852 |
+| 5 | 0.4.0 | 146 | 229 | 451 | 692 | 385 |
+| 6 | Candidate | 127 | 210 | 46 | 18 | 49 |
+
+The candidate's median of 133 us lies within the release's range, so these runs show no cost and no gain. The host's other tenants set the latencies: only run 6, which waited least, met the limits.
+A cost of a few percent would not show. Bytes between zones were 199-211 per event against 202-210.
+
+Not measured with alternating runs:
+
+- **Overload.** With a throttled leader on a busy machine, one run acknowledged 17% fewer events than 0.4.0, and 29% fewer forwarded ones. If that repeats, try a larger `MIN_RENEWAL_NANOS` of the [request leases](request-leases.md).
+- **Catalog changes.** Each Raft batch takes a second fsync, for the [marker](raft-files.md).
+- **Query shapes,** after the compilation budget.
+- **Snapshots.** An unchanged one of 3,500 shards took 1.8 s instead of 0.7 s, in one run each. A deletion reads its index's objects once, calculated at 10 s per GB.
+
+## Availability
+
+| After | What waits or is refused | Entry |
+|---|---|---|
+| An attempt of a write gets no response | Its 503 comes 1 to 8 s later, once the attempt has expired | [request-leases](request-leases.md) |
+| A leader with followers boots while its store is down | Fresh reads, until the store answers | [known-23](bugs/known-23-restored-leader-complete-while-store-is-down.md) |
+| A promotion with an absent member | Expiry and compaction, for up to 12 h | [promotion-leases](promotion-leases.md) |
+| A deletion that a member lacks | Its disk space, and creations at a limit | [catalog.md](../docs/catalog.md#when-a-change-is-acknowledged) |
+| A merge of conflicting mappings | Fresh reads of those fields, until `accept_loss` | [known-19](bugs/known-19-conflicting-mappings-hide-document.md) |
+| A merge that splits a name | Fresh reads of that name, until one side is deleted | [names-in-writes-and-merges](names-in-writes-and-merges.md) |
+| A follower is cut off | Writes that would create a local index | [names-in-writes-and-merges](names-in-writes-and-merges.md) |
+| A tail is outstanding | The compaction of a shard in which a versioned write replaced unversioned values | [operation-sets](operation-sets.md) |

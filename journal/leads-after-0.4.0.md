@@ -1,0 +1,65 @@
+# Leads from testing the fixes after 0.4.0
+
+Model testers and the models that wrote the fixes left these leads. None has a script. "Seen" means on real processes, without a control run; the others were only read.
+The leads that became bugs are in [bugs](bugs).
+
+## May lose data or answer wrongly
+
+| Lead | State |
+|---|---|
+| A switchover to a region on 0.4.0 reverted one id of a hidden index for good (put v6, noop, put v7). Probably promise-6, by the old join | Seen once |
+| A delete of an acknowledged document got 404 after the leader was cut off. Probably the document was in the tail | Seen twice |
+| On a split name, a delete of a recovered document gets 404, and a create of its id 201. Only reads are guarded | Seen |
+| `_delete_by_query` misses the conflict entry of a refused put whose id has no document | Seen |
+| One corrupt catalog after an adoption revives deleted snapshots as `SUCCESS` | Seen once |
+| `_flush` reports no failure while nothing can be uploaded | Seen |
+| known-16 remains for a tail that arrives after `accept_loss` and a compaction | Read |
+| `accept_loss` for a dead region also clears the list of unindexed values, and nothing else clears it | Read |
+| After an undetected restore to a lower incarnation, an old consent in `AbandonedTails.getBranches` may still match | Read |
+| A controller whose log was cut short overwrites its marker at the start, so a second restart forgets the lost entry. If every controller's files are damaged, no log is kept | Read |
+| An index and its restored copy may generate equal ids | Read |
+| A logged catalog change can commit after its 503. Automatic creations, dynamic mappings and a started promotion can finish late | Read |
+| A rollover above `cluster.max_shards` drops undelete snapshots even if only the copies kept for a successor cause the excess | Read |
+| `checkNoPartialCopy` exempts a partial restore that has its source's name. The full restore then stays out of the alias | Read |
+| A failed restore says that it changed nothing, although `include_global_state` has replaced policies and templates | Read |
+| A restore drill keeps the snapshot policies, and adds outdated snapshots to the production repository | Read |
+| In a bucket whose versioning is not yet detected, a failure between the two steps of `deleteObjects` hides old versions for good | Read |
+| Restored indices of old releases drop out of `indices_before_level_3` | Read |
+
+These fixes are partial, as their files say: known-18 samples content above 1 GiB, archive-5 can still end the writes of an alias, snapshot-5 repairs no index that 0.4.0 restored,
+admin-2 adopts no snapshots of an earlier restore of the same backup, and query-4 covers one direction.
+
+## Refusals, stalls and reports
+
+| Lead | State |
+|---|---|
+| pino's bulk helper ends at a 503 of the whole request, so it stops logging at a region failover | Seen twice |
+| While a former leader is dark, or a booted leader's store is down, a short checkpoint token gets 503 even for the current leader's write. The high-level Java clients get only that token | Seen |
+| With all copies of one shard damaged in each of 24 indices, every fresh read of both regions got 503 until `accept_data_loss` | Seen |
+| A former leader that accepted shard losses after a failover declared itself restored, and took a new UUID | Seen |
+| `/_failover` names no cause while a booted leader waits for its store | Seen |
+| A silent STS leaves health green for 75 s, and a hung store leaves `GET /_restore` without a `reason` for 92 s. See operations-7 | Seen |
+| `GET /_snapshot/REPOSITORY/*` sorts by the wall clock, so its order is wrong after a clock jump | Seen |
+| `q=n:*` gets 503 while any other field has unindexed values | Seen |
+| A key that has an alias but not its member gets 503 instead of 403 while the leader runs 0.4.0 | Seen |
+| A follower that takes no records keeps its lease while its feed is open, and may block erasure beyond the lease period | Read |
+| Nothing renews a lease if the upstream changes while a follower's backups download. A pin that arrives after its release stays until it expires | Read |
+| A scroll over a stream gets 404 once retention deletes any of its generations | Read |
+| `ForwardedWrite.measurePart` counts neither ids nor `dynamic_templates` | Read |
+| A restore meets the shard limit only after all its copying. At 10,000 snapshots, a policy's retention never runs again | Read |
+| The highlighter's own matching of phrases with a `slop` is outside the search's deadline | Read |
+| A hidden index that was an unfollowed copy erases replaced values only on a delete | Read |
+
+## Gaps in the checks
+
+- The simulator has no restricted follower, which is where core-1 to core-5 were. It runs no leases of commands, and `--names` has no group, keys or lagging nodes.
+- No test detects the removal of the rule that erasure waits for a join. Six fault scripts, but no random seeds, check the rules of retention.
+- Not run: five controllers under power loss, power loss on data of 0.4.0, snapshots or changes of controllers while releases are mixed, and Object Lock by a second tester.
+- No second tester has tried the fixes of rejoin-1 to -6, archive-1 to -5, late-2 to -4, hidden-2 and crash-7. Those of dependency-9, import-2, admin-4, threshold-1 to -3 and design-6 were only read.
+
+## What held
+
+- **Clients.** rsyslog, Flink and winston lost no acknowledged event through 22 faults with TLS. 1,275 keys were created, and most revoked, without a wrong decision. 4,928 searches of points in time repeated exactly.
+- **Core.** A record of 104,412 requests on 15 nodes kept every promise through zone faults. Counts and aggregations over 2.21 billion documents were exact.
+- **Upgrades from 0.4.0** lost no acknowledged write, with rollbacks, failovers, security and about 28 power losses.
+- **External versions** matched the manual's rule for 3,000 ids, with two and three leaders and with a tail that 0.4.0 held.
