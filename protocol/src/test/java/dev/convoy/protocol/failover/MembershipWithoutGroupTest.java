@@ -271,14 +271,6 @@ class MembershipWithoutGroupTest {
     var home = new Cluster("home", "east");
     startFollower("east");
     runSeconds(5);
-    home.fixture.update(
-        transaction ->
-            transaction
-                .getState()
-                .nodes()
-                .values()
-                .forEach(
-                    node -> transaction.putNode(node.toBuilder().setHasObjectStore(true).build())));
     home.boot();
     home.submitRecord(LeaderRecords.createRecord(home.getInfo()));
     runSeconds(30);
@@ -296,6 +288,25 @@ class MembershipWithoutGroupTest {
     assertThat(home.isIncomplete()).isTrue();
     home.acceptLoss();
     runSeconds(5);
+    assertThat(home.isIncomplete()).isFalse();
+  }
+
+  @Test
+  void bootedLeaderStopsWaitingForItsStoreOnceEveryDataNodeHasNone() {
+    var home = new Cluster("home", "east");
+    startFollower("east");
+    runSeconds(5);
+    home.boot();
+    home.submitRecord(LeaderRecords.createRecord(home.getInfo()));
+    runSeconds(30);
+    assertThat(home.isIncomplete()).isTrue();
+
+    home.fixture.update(
+        transaction ->
+            transaction.getState().nodes().values().stream()
+                .map(node -> node.toBuilder().setRestoresFromCopies(true).build())
+                .forEach(transaction::putNode));
+    runSeconds(2);
     assertThat(home.isIncomplete()).isFalse();
   }
 

@@ -27,13 +27,18 @@ public final class BootPositions {
 
   /**
    * Returns whether the object store may yet reveal that this cluster has forgotten writes of an
-   * epoch that it led. Only a cluster that has had a member knows that it has a store. Once no node
-   * has the store in its configuration, none can ask it.
+   * epoch that it led. Only a cluster that has had a member knows that it has a store. If every
+   * data node has registered without one, none can ask it. A node of feature level 3 reports
+   * neither.
    */
   public static boolean mayRevealLostWrites(ClusterState state) {
     ClusterInfo cluster = state.cluster();
+    List<NodeInfo> dataNodes =
+        state.nodes().values().stream().filter(NodeInfo::getHoldsData).toList();
+    boolean isStoreRemoved =
+        !dataNodes.isEmpty() && dataNodes.stream().allMatch(NodeInfo::getRestoresFromCopies);
     return cluster.getLeadership().getHasLeaderRecord()
-        && state.nodes().values().stream().anyMatch(NodeInfo::getHasObjectStore)
+        && !isStoreRemoved
         && cluster.getBoot().getUncheckedEndsList().stream()
             .anyMatch(end -> end.getUnprovenEpoch() != 0);
   }
