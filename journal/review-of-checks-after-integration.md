@@ -38,3 +38,11 @@ A restored leader can still claim completeness falsely in three cases, all found
 
 `CompletenessMonitor` applies the condition only while the cluster is incomplete, so a node that later registers with a store does not restart the wait.
 Ending the wait only if data nodes exist and all have `restores_from_copies` would close the last two cases. Only `accept_loss` is safe in the first.
+
+## Changes after this review
+
+- The wait now ends only if data nodes exist and all have `restores_from_copies`. The manual names the first case, and `MembershipWithoutGroupTest` covers both branches.
+- `mayBeRefusedAtJoin` counts only writes whose log lacked the joiner's write, and no equal version under `external_gte`.
+- `MergeByOriginTest` asserts the refusal before `accept_loss`.
+
+Another model compared the upgrade tests with those of 9377aa91, and found none weaker. `ReleasedDataTest` omits the `birth` marker, so no test parses a released one.

@@ -363,7 +363,7 @@ final class DocumentChecker {
             .anyMatch(other -> other.operation.precedesJoin || hasValues(other, write));
   }
 
-  /** A joiner's document is checked at its adoption, and so against writes that sort after it. */
+  /** A joiner's document is checked at its adoption, against earlier writes that sort after it. */
   private static boolean mayBeRefusedAtJoin(Write write, List<Write> writes) {
     ExternalVersion version = write.operation.externalVersion();
     return write.operation.precedesJoin
@@ -372,7 +372,9 @@ final class DocumentChecker {
             .anyMatch(
                 other ->
                     !other.operation.precedesJoin
-                        && other.operation.acknowledgement.version() >= version.value());
+                        && !other.log.containsWrites(write.log)
+                        && other.operation.acknowledgement.version()
+                            >= version.value() + (version.allowsEqual() ? 1 : 0));
   }
 
   private static boolean hasValues(Write later, Write earlier) {

@@ -2,6 +2,7 @@ package dev.convoy.system.reconcile;
 
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.system.fixture.TestCluster;
@@ -147,6 +148,8 @@ class MergeByOriginTest {
           assertThat(east.post("/parcels/_count?max_staleness=5s", null).required("count").asInt())
               .isEqualTo(13);
         });
+    assertThatThrownBy(() -> east.post("/parcels/_count?max_staleness=5s", query))
+        .hasMessageContaining("could not index values of [weight]");
 
     east.post("/_failover/accept_loss", null);
 
