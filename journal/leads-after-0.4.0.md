@@ -48,6 +48,7 @@ admin-2 adopts no snapshots of an earlier restore of the same backup, and query-
 | `ForwardedWrite.measurePart` counts neither ids nor `dynamic_templates` | Read |
 | A restore meets the shard limit only after all its copying. At 10,000 snapshots, a policy's retention never runs again | Read |
 | The highlighter's own matching of phrases with a `slop` is outside the search's deadline | Read |
+| A restore may count its generations as unfrozen, so a catalog that fitted might not restore into an equal cluster | Read |
 | A hidden index that was an unfollowed copy erases replaced values only on a delete | Read |
 
 ## Gaps in the checks
@@ -55,7 +56,7 @@ admin-2 adopts no snapshots of an earlier restore of the same backup, and query-
 - The simulator has no restricted follower, which is where core-1 to core-5 were. It runs no leases of commands, and `--names` has no group, keys or lagging nodes.
 - No test detects the removal of the rule that erasure waits for a join. Six fault scripts, but no random seeds, check the rules of retention.
 - Not run: five controllers under power loss, power loss on data of 0.4.0, snapshots or changes of controllers while releases are mixed, and Object Lock by a second tester.
-- No second tester has tried the fixes of rejoin-1 to -6, archive-1 to -5, late-2 to -4, hidden-2 and crash-7. Those of dependency-9, import-2, admin-4, threshold-1 to -3 and design-6 were only read.
+- No second tester has tried the fixes of rejoin-1 to -6, archive-1 to -5, late-2 to -4, hidden-2 and crash-7. Those of dependency-9, import-2, admin-4, threshold-1 to -3, design-4, design-6, shipper-5, query-2, query-7, lead-15 and the heap and time limits were only read.
 
 ## What held
 
@@ -63,3 +64,4 @@ admin-2 adopts no snapshots of an earlier restore of the same backup, and query-
 - **Core.** A record of 104,412 requests on 15 nodes kept every promise through zone faults. Counts and aggregations over 2.21 billion documents were exact.
 - **Upgrades from 0.4.0** lost no acknowledged write, with rollbacks, failovers, security and about 28 power losses.
 - **External versions** matched the manual's rule for 3,000 ids, with two and three leaders and with a tail that 0.4.0 held.
+- **Searches.** 1,899 searches on 0.4.0, the new code and OpenSearch showed four regressions: regexp-1, fields-1, highlight-1 and terms-1. None got 429 or 5xx.
