@@ -282,6 +282,11 @@ public record ClusterState(
     return index.hasRetainedDeletion();
   }
 
+  /** Returns whether {@code detached} belongs to a restore that may still publish it. */
+  public static boolean isRestoring(DetachedIndex detached) {
+    return detached.hasRestore() && detached.getRestore().getFailure().isEmpty();
+  }
+
   /** Returns the UUID that the files and generated ids of {@code index} carry. */
   public static long getSourceUuid(IndexInfo index) {
     return index.getSourceUuid() == 0 ? index.getUuid() : index.getSourceUuid();

@@ -70,9 +70,9 @@ public record Restore(List<DetachedIndex> indices) {
                 Collectors.collectingAndThen(Collectors.toList(), Restore::new)));
   }
 
-  /** Returns whether {@code detached} belongs to a restore that may still publish it. */
+  /** See {@link ClusterState#isRestoring}. */
   public static boolean isRunning(DetachedIndex detached) {
-    return detached.hasRestore() && detached.getRestore().getFailure().isEmpty();
+    return ClusterState.isRestoring(detached);
   }
 
   /** Returns the nodes that can copy commits. */

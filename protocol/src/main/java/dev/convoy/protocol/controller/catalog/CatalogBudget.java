@@ -8,7 +8,6 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
-import dev.convoy.protocol.snapshot.Restore;
 
 /**
  * Refuses commands that grow the catalog past its share of the heap. Resources may take half of
@@ -46,7 +45,7 @@ public record CatalogBudget(long limitBytes) {
       }
     }
     for (DetachedIndex detached : state.detachedIndices().values()) {
-      if (Restore.isRunning(detached)) {
+      if (ClusterState.isRestoring(detached)) {
         size = size.countIndex(detached.getIndex(), 1);
       }
     }
