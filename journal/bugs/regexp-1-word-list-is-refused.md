@@ -3,7 +3,7 @@
 Status: open
 
 - **Found by** a model tester of the fixes of searches, on real processes. Kind: a refused ordinary request, in plain use. The fix of [dependency-1](dependency-1-short-regexp-exhausts-heap.md) caused it.
-- **How it shows.** `.*(w1|...|w20).*` with Cyrillic words and `case_insensitive` gets 400. So do 80 such words without it, 60 Chinese words, and seven English alternatives `.*word.*` with `case_insensitive`. Release 0.4.0 and OpenSearch answered each within 0.8 s. The case-sensitive ones fail in `terms.include` too.
+- **How it shows.** `.*(w1|...|w40).*` with Russian words and `case_insensitive` gets 400. So do 80 random Cyrillic words without it, 60 Chinese words, and seven English alternatives `.*word.*` with `case_insensitive`. Release 0.4.0 and OpenSearch answered each within 0.8 s. The case-sensitive ones fail in `terms.include` too.
 - **Cause, by reading.** `AutomatonBuilder.compile` estimates four UTF-8 states per non-ASCII transition, times up to 256 classes. `include` builds no such table, but gets the same check. The English patterns fail at the lowered work limit of `determinize`.
 - **Not yet tried.** Omit the table check for `include`, and measure the automaton of `regexp` after its conversion to UTF-8. Keep Lucene's work limit while there are few classes.
 - **Test.** `system-tests/cases/search/regexp_1_word_list_is_refused.py`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A case-insensitive `regexp` that looks for one of 25 Cyrillic words, or for one of seven English ones, gets 400.
+"""A case-insensitive `regexp` that looks for one of 40 Cyrillic words, or for one of seven English ones, gets 400.
 
 Promise: `regexp` works and answers as in OpenSearch. Expected: 200 with one hit, as on 0.4.0.
 --control uses five words.
@@ -9,7 +9,8 @@ from scenarios import IS_CONTROL, run_case
 from common import Cluster, call_api, send_request
 
 RUSSIAN_WORDS = ("задержка повреждение таможня отказ утеряно шторм забастовка авария поломка недостача возврат штраф пломба температура перегруз "
-                 "простой досмотр карантин кража пожар утечка ошибка отмена ремонт эвакуация").split()
+                 "простой досмотр карантин кража пожар утечка ошибка отмена ремонт эвакуация "
+                 "водитель груз документы жалоба заправка инспекция лимит маршрут накладная хранение цена чек экспорт ярлык блокировка").split()
 ENGLISH_WORDS = "error timeout refused broken delayed missing damaged".split()
 
 

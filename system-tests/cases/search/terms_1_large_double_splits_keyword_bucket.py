@@ -12,7 +12,7 @@ from common import Cluster, call_api
 def check_answer(cluster: Cluster, home: int) -> tuple[bool, str]:
     for field_type in ("double", "keyword"):
         call_api(home, "PUT", f"/orders-{field_type}", {"mappings": {"properties": {"value": {"type": field_type}}}})
-        call_api(home, "PUT", f"/orders-{field_type}/_doc/1?refresh=true", {"value": "22345678901234567000" if IS_CONTROL else "12345678901234567000"})
+        call_api(home, "PUT", f"/orders-{field_type}/_doc/1?refresh=true", {"value": "22345678901234565000" if IS_CONTROL else "12345678901234567000"})
     buckets = call_api(home, "POST", "/orders-*/_search", {"size": 0, "aggs": {"values": {"terms": {"field": "value"}}}})["aggregations"]["values"]["buckets"]
     return len(buckets) != 1, f"the buckets are {buckets}"
 
