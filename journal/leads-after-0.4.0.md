@@ -54,6 +54,7 @@ admin-2 adopts no snapshots of an earlier restore of the same backup, and query-
 ## Gaps in the checks
 
 - The simulator has no restricted follower, which is where core-1 to core-5 were. It runs no leases of commands, and `--names` has no group, keys or lagging nodes.
+- `DocumentChecker.mayBeRefusedAtJoin` [can hide a loss](review-of-checks-after-integration.md#changes-after-this-review) between a joiner's adoption and its merge.
 - No test detects the removal of the rule that erasure waits for a join. Six fault scripts, but no random seeds, check the rules of retention.
 - Not run: five controllers under power loss, power loss on data of 0.4.0, snapshots or changes of controllers while releases are mixed, and Object Lock by a second tester.
 - No second tester has tried the fixes of rejoin-1 to -6, archive-1 to -5, late-2 to -4, hidden-2 and crash-7. Those of dependency-9, import-2, admin-4, threshold-1 to -3, design-4, design-6, shipper-5, query-2, query-7, lead-15 and the heap and time limits were only read.

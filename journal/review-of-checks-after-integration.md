@@ -45,4 +45,7 @@ Ending the wait only if data nodes exist and all have `restores_from_copies` wou
 - `mayBeRefusedAtJoin` counts only writes whose log lacked the joiner's write, and no equal version under `external_gte`.
 - `MergeByOriginTest` asserts the refusal before `accept_loss`.
 
+A further model read these three changes. It found the wait right and both tests stricter, but did not accept the allowance. It still includes a write made after the adoption
+and before that shard's merge, so a partial update that reaches the version could hide the loss of the joiner's fields. Such an id also skips `checkConflicts`.
+
 Another model compared the upgrade tests with those of 9377aa91, and found none weaker. `ReleasedDataTest` omits the `birth` marker, so no test parses a released one.
