@@ -146,6 +146,9 @@ public final class BenchCommand implements Callable<Integer> {
     if (!regionUrls.isEmpty() && (load.measuresSteadyState || !checkouts.isEmpty())) {
       throw new IllegalArgumentException("--steady-state and --checkout do not allow --url");
     }
+    if (load.stateFile != null && (regionUrls.isEmpty() || areRegionsIndependent)) {
+      throw new IllegalArgumentException("--state-file requires --url without --independent");
+    }
     checkouts.forEach(Installation::findClassPath);
     if ((isSecured || load.killsNode || load.restartsCold)
         && !(regionUrls.isEmpty() && selectedSystems.equals(List.of("convoy")))) {

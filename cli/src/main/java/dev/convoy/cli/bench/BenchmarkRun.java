@@ -58,6 +58,8 @@ final class BenchmarkRun {
   private final NodeSelector selector = new NodeSelector(System::nanoTime);
   private final RunReport report = new RunReport();
   private final DeferredWork work;
+  private final @Nullable RunState resumedState;
+  private int finishedGenerationCount;
   private long sealedEventCount;
 
   private record Rollover(long failureCount, double durationMillis) {}
@@ -68,10 +70,15 @@ final class BenchmarkRun {
       Deployment deployment,
       int copiesPerRegion,
       LoadClient writeClient,
-      LoadClient readClient) {
+      LoadClient readClient)
+      throws IOException {
     this.options = options;
     this.deployment = deployment;
-    workload = options.createWorkload();
+    resumedState =
+        options.stateFile == null
+            ? null
+            : RunState.readFile(options.stateFile, options.formatEventOptions());
+    workload = options.createWorkload(resumedState);
     Topology topology = deployment.getTopology();
     var searchClient = new SearchClient(readClient, topology, workload, selector);
     resources = new ResourceProbes(deployment);
@@ -87,7 +94,8 @@ final class BenchmarkRun {
             topology,
             workload,
             options.bulkSize,
-            options.getMaxBulkCount(),
+            options.getMaxBulkCount()
+                + (resumedState == null ? 0 : resumedState.outcomes().bulkCount()),
             probes);
     searches = new SearchLoad(searchClient, writes);
     pausedFollower = options.pausesFollower ? new PausedFollower(streams, writes) : null;
@@ -237,14 +245,21 @@ final class BenchmarkRun {
   }
 
   private void preloadStreams() {
-    System.err.println("Creating " + options.streamCount + " streams");
-    var settings = new TreeMap<>(deployment.getIndexSettings());
-    settings.putAll(options.indexSettings);
-    streams.createStreams(settings);
+    if (resumedState == null) {
+      System.err.println("Creating " + options.streamCount + " streams");
+      var settings = new TreeMap<>(deployment.getIndexSettings());
+      settings.putAll(options.indexSettings);
+      streams.createStreams(settings);
+    } else {
+      finishedGenerationCount = resumedState.finishedGenerationCount();
+      writes.resumeAfter(resumedState.outcomes());
+      System.err.println("Resuming after " + finishedGenerationCount + " generations");
+    }
     System.err.println("Preloading " + workload.getParameters().preloadCount() + " events");
     StreamAdministration activeStreams = streams;
-    for (int generation = 0; generation < options.generationCount; generation++) {
-      int bulkCount = options.getBulksPerGeneration();
+    for (; finishedGenerationCount < options.generationCount; finishedGenerationCount++) {
+      int generation = finishedGenerationCount;
+      int bulkCount = (generation + 1) * options.getBulksPerGeneration() - writes.getBulkCount();
       if (pausedFollower != null && generation == 0) {
         // The follower keeps a prefix of this generation, and has nothing of the later ones.
         int prefixBulkCount = bulkCount / 4;
@@ -264,13 +279,13 @@ final class BenchmarkRun {
       if (options.sealInterval > 0
           && laterCount > 0
           && (laterCount - 1) % options.sealInterval == 0) {
-        streams.waitUntilGreen();
         activeStreams.sealPreloadedStreams(/* isLastRound= */ laterCount == 1);
         sealedEventCount = writes.getAcknowledgedEventCount();
         System.err.println("Sealed " + (generation + 1) + " generations");
       }
     }
-    streams.waitUntilGreen();
+    saveState(0);
+    streams.waitForReplicas();
     waitUntilPreloadIsCounted(activeStreams);
     writes.getLatency().finishInterval(false);
     if (pausedFollower == null) {
@@ -282,8 +297,23 @@ final class BenchmarkRun {
   }
 
   private void preloadBulks(int bulkCount) {
+    saveState(bulkCount);
     RequestScheduler.runClosedLoop(
         _ -> writes.prepareBulk(), bulkCount, Math.clamp(12_000 / options.bulkSize, 4, 256));
+    saveState(0);
+  }
+
+  /** Must precede each series of bulks, so that a run after a kill skips their event numbers. */
+  private void saveState(int plannedBulkCount) {
+    if (options.stateFile != null) {
+      new RunState(
+              options.formatEventOptions(),
+              workload.getParameters().startMillis(),
+              (int) workload.getParameters().eventsPerSecond(),
+              finishedGenerationCount,
+              writes.exportOutcomes(plannedBulkCount))
+          .writeFile(options.stateFile);
+    }
   }
 
   private void waitUntilPreloadIsCounted(StreamAdministration countedStreams) {
@@ -319,10 +349,14 @@ final class BenchmarkRun {
 
   private long runBulkSchedule(long startNanos, long rampNanos, long endNanos) {
     double bulksPerSecond = (double) options.eventsPerSecond / options.bulkSize;
-    return RequestScheduler.runSchedule(
-        writes::prepareBulk,
-        new Schedule(bulksPerSecond, startNanos, rampNanos, endNanos),
-        Math.clamp((long) bulksPerSecond, 16, 1024));
+    saveState(options.getLiveBulkCount());
+    long unsentCount =
+        RequestScheduler.runSchedule(
+            writes::prepareBulk,
+            new Schedule(bulksPerSecond, startNanos, rampNanos, endNanos),
+            Math.clamp((long) bulksPerSecond, 16, 1024));
+    saveState(0);
+    return unsentCount;
   }
 
   private void waitForStart() {
@@ -487,7 +521,7 @@ final class BenchmarkRun {
       }
       System.err.printf(
           Locale.ROOT,
-          "%s %3.0f s: %,8.0f events/s %,7.0f searches/s %5.1f cores; p99 ms: ack %.0f, search %.1f, staleness %.0f%n",
+          "%s %3.0f s: %,8.0f events/s %,7.0f searches/s %5.1f cores; p99 ms: ack %.0f, search %.1f, staleness %.0f; slowest bulk %.0f ms; failed so far: %d events, %d searches%n",
           isMeasured ? "measured" : "warm-up ",
           latest.seconds() - first.seconds(),
           interval.eventCount() / interval.seconds(),
@@ -495,7 +529,10 @@ final class BenchmarkRun {
           interval.getSystemCpuMicros() / 1e6 / interval.seconds(),
           ackP99Millis,
           searches.getLatency().finishInterval(isMeasured),
-          searches.getStaleness().finishInterval(isMeasured));
+          searches.getStaleness().finishInterval(isMeasured),
+          writes.getLatency().getIntervalMaxMillis(),
+          writes.getFailedItemCount(),
+          searches.getFailureCount());
     }
     return latest.subtract(first);
   }

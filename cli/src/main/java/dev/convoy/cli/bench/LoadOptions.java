@@ -133,6 +133,11 @@ final class LoadOptions {
       description = "After the preload, wait until this file exists, to align several drivers.")
   @Nullable Path startFile;
 
+  @Option(
+      names = "--state-file",
+      description = "Record the writes here. If it exists, continue on the streams of that run.")
+  @Nullable Path stateFile;
+
   @Option(names = "--jfr", description = "Directory for each node's profile of the measured run.")
   @Nullable Path recordingDirectory;
 
@@ -155,6 +160,9 @@ final class LoadOptions {
     if (measuresSteadyState && (pausesFollower || preloadsWriteIndex || restartsCold)) {
       throw new IllegalArgumentException(
           "--steady-state does not allow --pause-follower, --preload-write-index or --cold-restart");
+    }
+    if (stateFile != null && pausesFollower) {
+      throw new IllegalArgumentException("--state-file does not allow --pause-follower");
     }
     requireRange("--rollover-after-seconds", getRolloverDelaySeconds(), 0, measuredSeconds);
     if (restartDelaySeconds != null) {
@@ -182,24 +190,48 @@ final class LoadOptions {
     return measuresSteadyState ? Math.ceilDiv(streamCount * SMALL_GENERATION_EVENTS, bulkSize) : 0;
   }
 
-  int getMaxBulkCount() {
-    long liveEventCount = (long) eventsPerSecond * (warmupSeconds + measuredSeconds);
+  /** Returns an upper bound of the bulks of the warm-up and the measured run. */
+  int getLiveBulkCount() {
     return Math.toIntExact(
-        liveEventCount / bulkSize
-            + 2
-            + getSmallGenerationBulkCount()
-            + (long) generationCount * getBulksPerGeneration());
+        (long) eventsPerSecond * (warmupSeconds + measuredSeconds) / bulkSize + 2);
   }
 
-  Workload createWorkload() {
+  int getMaxBulkCount() {
+    return Math.toIntExact(
+        (long) generationCount * getBulksPerGeneration()
+            + getLiveBulkCount()
+            + getSmallGenerationBulkCount());
+  }
+
+  /** Returns the options that determine the events, apart from their timestamps. */
+  String formatEventOptions() {
+    return ("--schema %s --seed %d --stream-prefix %s --streams %d --bulk-size %d --preload %d"
+            + " --generations %d --event-bytes %d --client-ids=%b")
+        .formatted(
+            schemaName,
+            seed,
+            getStreamPrefix(),
+            streamCount,
+            bulkSize,
+            preloadCount,
+            generationCount,
+            minEventBytes,
+            hasClientIds);
+  }
+
+  private String getStreamPrefix() {
+    return Objects.requireNonNullElse(streamPrefix, schemaName);
+  }
+
+  Workload createWorkload(@Nullable RunState resumedState) {
     return new Workload(
         new Workload.Parameters(
             Schema.forName(schemaName),
             seed,
-            Objects.requireNonNullElse(streamPrefix, schemaName),
+            getStreamPrefix(),
             streamCount,
-            System.currentTimeMillis(),
-            eventsPerSecond,
+            resumedState == null ? System.currentTimeMillis() : resumedState.startMillis(),
+            resumedState == null ? eventsPerSecond : resumedState.eventsPerSecond(),
             (long) generationCount * getBulksPerGeneration() * bulkSize,
             Duration.ofHours(generationCount).toMillis(),
             hasClientIds,

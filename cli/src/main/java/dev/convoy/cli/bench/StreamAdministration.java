@@ -51,7 +51,7 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
               + failureCount
               + " streams; if they exist, choose another --stream-prefix");
     }
-    waitUntilGreen();
+    waitForReplicas();
   }
 
   /** Rolls all streams over concurrently and returns the number of failures. */
@@ -62,9 +62,15 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
         workload.getStreamNames().size());
   }
 
-  void waitUntilGreen() {
-    sendToWriteRegions(HttpMethod.GET, "/_cluster/health?wait_for_status=green&timeout=300s", "", 0)
-        .join();
+  /** Goes on after the timeout, because one of hundreds of machines may stay down. */
+  void waitForReplicas() {
+    try {
+      sendToWriteRegions(
+              HttpMethod.GET, "/_cluster/health?wait_for_status=green&timeout=120s", "", 0)
+          .join();
+    } catch (CompletionException failure) {
+      System.err.println("Continuing without green health: " + failure.getCause());
+    }
   }
 
   void flushStreams() {

@@ -2,7 +2,7 @@ package dev.convoy.cli.bench.load;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Counts failures of one kind and prints the first few to standard error. Thread-safe. */
+/** Counts failures of one kind and prints the first few, and then ever fewer. Thread-safe. */
 public final class FailureCounter {
   private static final int MAX_PRINTED_FAILURES = 5;
 
@@ -16,7 +16,8 @@ public final class FailureCounter {
 
   public void recordFailures(long count, Object cause) {
     failureCount.addAndGet(count);
-    if (reportCount.incrementAndGet() <= MAX_PRINTED_FAILURES) {
+    long reportNumber = reportCount.incrementAndGet();
+    if (reportNumber <= MAX_PRINTED_FAILURES || Long.bitCount(reportNumber) == 1) {
       System.err.println(label + ": " + cause);
     }
   }

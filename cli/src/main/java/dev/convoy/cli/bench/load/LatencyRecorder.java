@@ -7,6 +7,7 @@ import org.HdrHistogram.Recorder;
 public final class LatencyRecorder {
   private final Recorder recorder = new Recorder(3);
   private final Histogram measured = new Histogram(3);
+  private double intervalMaxMillis = Double.NaN;
 
   void recordNanos(long durationNanos) {
     recorder.recordValue(durationNanos / 1000);
@@ -18,7 +19,13 @@ public final class LatencyRecorder {
     if (isMeasured) {
       measured.add(interval);
     }
+    intervalMaxMillis = computePercentileMillis(interval, 100);
     return computePercentileMillis(interval, 99);
+  }
+
+  /** Returns the largest sample of the last finished interval, or NaN if it had none. */
+  public double getIntervalMaxMillis() {
+    return intervalMaxMillis;
   }
 
   /** Returns a percentile of the retained samples, or NaN if there are none. */

@@ -3,6 +3,7 @@ package dev.convoy.cli.bench.oracle;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -16,6 +17,14 @@ public final class WriteLedger {
   private final long[] sentNanos;
   private final long[] acknowledgedNanos;
   private final Map<Integer, BitSet> failedItemsByBulk = new ConcurrentHashMap<>();
+
+  /**
+   * The outcomes of the first {@code bulkCount} bulks, without their times. Each bitmap is a {@link
+   * BitSet#toLongArray}. A bulk that is not acknowledged may or may not have been stored.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Only a file's content, which is never compared.
+  public record Outcomes(
+      int bulkCount, long[] acknowledgedBulks, Map<Integer, long[]> failedItemsByBulk) {}
 
   public WriteLedger(int bulkSize, int bulkCount) {
     this.bulkSize = bulkSize;
@@ -34,6 +43,29 @@ public final class WriteLedger {
     if (!failedItems.isEmpty()) {
       failedItemsByBulk.put(bulkNumber, failedItems);
     }
+  }
+
+  /**
+   * No response may be outstanding. {@code bulkCount} may include bulks that are yet to be sent.
+   */
+  public Outcomes exportOutcomes(int bulkCount) {
+    var acknowledgedBulks = new BitSet();
+    for (int number = 0; number < bulkCount; number++) {
+      acknowledgedBulks.set(number, acknowledgedNanos[number] != NEVER);
+    }
+    Map<Integer, long[]> failedItems = new TreeMap<>();
+    failedItemsByBulk.forEach((number, items) -> failedItems.put(number, items.toLongArray()));
+    return new Outcomes(bulkCount, acknowledgedBulks.toLongArray(), failedItems);
+  }
+
+  /** Records the bulks of an earlier run as sent and answered at {@code nanos}. */
+  public void importOutcomes(Outcomes outcomes, long nanos) {
+    Arrays.fill(sentNanos, 0, outcomes.bulkCount(), nanos);
+    BitSet.valueOf(outcomes.acknowledgedBulks()).stream()
+        .forEach(number -> acknowledgedNanos[number] = nanos);
+    outcomes
+        .failedItemsByBulk()
+        .forEach((number, items) -> failedItemsByBulk.put(number, BitSet.valueOf(items)));
   }
 
   long getSentNanos(long eventNumber) {
