@@ -276,3 +276,13 @@ One stall of about 15 s set them. In the last 5 s of four drivers they were 85-3
 
 The run cost 750 core-hours, and about 260 of them were wasted. Two machines lost their network links near the end of the first preload. Home stayed yellow, and all four drivers gave up after waiting five minutes for green.
 The streams were purged, which took under 35 s for 60,000 shards, the machines were replaced, and the preload was repeated. A driver that waits for shards instead of green health, or that resumes a preload, would have saved that.
+
+## Sixth run
+
+The questions, which one machine has left open:
+
+1. Why did writes stall for 25 s when sealing began? It did not repeat on one machine, and may have come from a test network of more than 256 machines.
+2. With the work per idle copy removed, do 200 home nodes keep the latency limits through a rollover, sealing and a zone's return?
+3. Does a lower `target_shard_write_rate` shorten the tail, and what breaks first above twice the load?
+
+A trial with 39 home nodes comes first. It has the same 12 primaries at a third of the cost.
