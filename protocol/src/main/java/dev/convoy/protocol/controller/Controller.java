@@ -161,6 +161,11 @@ public final class Controller {
     transaction.getSamples().recordSearches(countsByIndexUuid);
   }
 
+  /** Returns the log lines for the handovers, elections and early rollovers since the last call. */
+  public List<String> takePlacementLog() {
+    return transaction.getSamples().getPlacementLog().takeLines();
+  }
+
   /** Returns whether some followed shard is stale, paused or skipped. */
   public boolean isBehind() {
     return transaction.getSamples().hasStaleShard()

@@ -1,5 +1,7 @@
 package dev.convoy.protocol.controller.lifecycle;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.IndexInfo;
@@ -9,6 +11,8 @@ import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.catalog.Indices;
 import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.placement.Allocator;
+import dev.convoy.protocol.controller.placement.PlacementGroups;
+import dev.convoy.protocol.controller.placement.PlacementLog;
 import dev.convoy.protocol.controller.placement.ShardSamples;
 import dev.convoy.protocol.controller.placement.Topology;
 import dev.convoy.protocol.controller.state.Interval;
@@ -94,6 +98,7 @@ public final class Lifecycle {
         shards.stream().map(shard -> transaction.getSamples().getSample(shard.getKey())).toList();
     if (needsHealthyNodes(transaction, writeIndex, shards)) {
       Streams.appendWriteIndex(transaction, stream);
+      recordEarlyRollover(transaction, writeIndex, "a write shard has lost its majority");
     } else if (policies
         .getPolicy(writeIndex)
         .isRolloverDue(
@@ -101,13 +106,32 @@ public final class Lifecycle {
       Streams.appendWriteIndex(transaction, stream);
       rolloverCount++;
     } else if (needsRegrouping(transaction, writeIndex) || relievesBurst(transaction, stream)) {
+      String reason = describeRegrouping(transaction, writeIndex);
       regroupMillis
           .computeIfAbsent(stream.getName(), _ -> new ArrayList<>())
           .add(transaction.getRunningMillis());
       Streams.appendWriteIndex(transaction, stream);
       Indices.checkLiveShardLimit(transaction);
+      recordEarlyRollover(transaction, writeIndex, reason);
       rolloverCount++;
     }
+  }
+
+  private static void recordEarlyRollover(
+      Transaction transaction, IndexInfo previous, String reason) {
+    StreamInfo stream = requireNonNull(transaction.getState().streams().get(previous.getStream()));
+    PlacementLog.recordEarlyRollover(
+        transaction, previous, transaction.getWriteIndex(stream), reason);
+  }
+
+  private static String describeRegrouping(Transaction transaction, IndexInfo writeIndex) {
+    PlacementGroups groups = transaction.getSamples().getGroups(transaction);
+    if (groups.relievesBurst(writeIndex)) {
+      return "a burst or a backlog in groups " + groups.getBurstGroups();
+    }
+    return groups.isOverloaded(writeIndex)
+        ? "the group takes over twice target_shard_write_rate"
+        : "the stream is not on the replica sets of its group";
   }
 
   /** A stream that takes no writes costs bulks nothing, wherever it is. */

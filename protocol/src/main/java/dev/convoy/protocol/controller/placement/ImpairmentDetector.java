@@ -352,6 +352,8 @@ public final class ImpairmentDetector {
             shard.getVotersList().stream().filter(topology::isUsable).toList();
         if (candidates.size() > shard.getVotersCount() / 2) {
           String successor = Allocator.selectSuccessor(transaction, shard, candidates);
+          PlacementLog.recordElection(
+              transaction, shard, successor, PlacementLog.describeUnusableNode(transaction, name));
           transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), successor));
         }
       }

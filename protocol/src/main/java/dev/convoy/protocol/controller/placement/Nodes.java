@@ -225,6 +225,11 @@ public final class Nodes {
             candidates.isEmpty()
                 ? restartedNode
                 : Allocator.selectSuccessor(transaction, shard, candidates);
+        PlacementLog.recordElection(
+            transaction,
+            shard,
+            primary,
+            restarted ? "the primary has restarted" : "the primary is unreachable");
         transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), primary));
       }
     }

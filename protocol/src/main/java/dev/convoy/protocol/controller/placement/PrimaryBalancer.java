@@ -56,7 +56,7 @@ final class PrimaryBalancer {
   void reuniteSets() {
     for (List<ShardPlacement> shards : ReplicaSets.listShardsBySet(transaction).values()) {
       if (shards.size() > 1) {
-        requestHandovers(shards, findMainPrimary(shards));
+        requestHandovers(shards, findMainPrimary(shards), "the replica set has several primaries");
       }
     }
   }
@@ -87,7 +87,7 @@ final class PrimaryBalancer {
                         && transaction
                             .getReplicaSets()
                             .tryRecordHandover(set, transaction.getRunningMillis())) {
-                      requestHandovers(shards, target);
+                      requestHandovers(shards, target, "the backup is much stronger");
                       setCounts.merge(source, -1, Integer::sum);
                       setCounts.merge(target, 1, Integer::sum);
                     }
@@ -117,7 +117,9 @@ final class PrimaryBalancer {
           .min(
               Comparator.comparingDouble(loads::getNodeLoad)
                   .thenComparing(Comparator.naturalOrder()))
-          .ifPresent(target -> requestHandovers(List.of(shard), target));
+          .ifPresent(
+              target ->
+                  requestHandovers(List.of(shard), target, "the primary is too busy to seal"));
     }
   }
 
@@ -204,14 +206,19 @@ final class PrimaryBalancer {
           && shards.stream()
               .allMatch(
                   shard -> topology.isStable(shard) && shard.getPreferredPrimary().isEmpty())) {
-        requestHandovers(shards, target);
+        requestHandovers(
+            shards,
+            target,
+            isAvoided.test(source) && !isAvoided.test(target)
+                ? "the primary is a busy controller"
+                : "the backup has fewer primaries");
         setCounts.merge(source, -1, Integer::sum);
         setCounts.merge(target, 1, Integer::sum);
       }
     }
   }
 
-  private void requestHandovers(List<ShardPlacement> shards, String target) {
+  private void requestHandovers(List<ShardPlacement> shards, String target, String reason) {
     for (ShardPlacement shard : shards) {
       if (!shard.getPrimary().equals(target)
           && shard.getPreferredPrimary().isEmpty()
@@ -219,6 +226,7 @@ final class PrimaryBalancer {
           && topology.isAvailable(target)
           && shard.getLeavingVoter().isEmpty()
           && shard.getOutgoingVotersCount() == 0) {
+        PlacementLog.recordHandoverRequest(transaction, shard, target, reason);
         transaction.putShard(shard.toBuilder().setPreferredPrimary(target));
         handoverCount++;
       }

@@ -82,6 +82,13 @@ public final class Reports {
 
   private static void nominatePrimary(
       Transaction transaction, ShardPlacement.Builder shard, String nominee) {
+    PlacementLog.recordElection(
+        transaction,
+        shard,
+        nominee,
+        nominee.equals(shard.getPreferredPrimary())
+            ? "the requested handover"
+            : "the primary has nominated it, at a shutdown or for its better log");
     boolean alive = transaction.getTopology().isAlive(nominee);
     if (alive && shard.getVotersList().contains(nominee)) {
       ShardReconciler.startTerm(shard, nominee);
@@ -100,6 +107,7 @@ public final class Reports {
   private static void promoteLearner(
       Transaction transaction, ShardPlacement.Builder shard, String learner) {
     if (shard.getLearnersList().contains(learner) && shard.getOutgoingVotersCount() == 0) {
+      PlacementLog.recordElection(transaction, shard, shard.getPrimary(), "a voter is added");
       ShardReconciler.changeVoters(
           shard.clearLearners(),
           Lists.computeUnion(shard.getVotersList(), List.of(learner)),

@@ -105,11 +105,25 @@ public final class ShardReconciler {
                           || !StartingNodes.defersHandover(transaction, primary, node))
               .toList();
       if (!successors.isEmpty()) {
-        shard.setPreferredPrimary(Allocator.selectSuccessor(transaction, shard, successors));
+        requestHandover(
+            transaction,
+            shard,
+            successors,
+            PlacementLog.describeUnusableNode(transaction, primary));
       }
     }
     Allocator.placeSearchReplicas(transaction, index, shard);
     transaction.putShard(shard);
+  }
+
+  private static void requestHandover(
+      Transaction transaction,
+      ShardPlacement.Builder shard,
+      List<String> successors,
+      String reason) {
+    String successor = Allocator.selectSuccessor(transaction, shard, successors);
+    PlacementLog.recordHandoverRequest(transaction, shard, successor, reason);
+    shard.setPreferredPrimary(successor);
   }
 
   /** Gives {@code primary} the next term. */
@@ -208,13 +222,14 @@ public final class ShardReconciler {
       // A successor that has not caught up would nominate this voter and so reverse the change.
       shard.setLeavingVoter(removed);
       if (shard.getPreferredPrimary().isEmpty()) {
-        shard.setPreferredPrimary(Allocator.selectSuccessor(transaction, shard, successors));
+        requestHandover(transaction, shard, successors, "the primary's copy is being removed");
       }
     } else if (topology.hasLiveMajority(remaining)) {
       String primary =
           remaining.contains(shard.getPrimary())
               ? shard.getPrimary()
               : Allocator.selectSuccessor(transaction, shard, remaining);
+      PlacementLog.recordElection(transaction, shard, primary, "a voter is removed");
       changeVoters(shard.clearLearners().clearLeavingVoter(), remaining, primary);
     }
   }

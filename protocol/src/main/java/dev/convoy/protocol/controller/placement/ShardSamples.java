@@ -31,6 +31,7 @@ public final class ShardSamples {
   private final PlacementGroups.PeakRates peaks = new PlacementGroups.PeakRates();
   private final NodeLoads nodeLoads = new NodeLoads();
   private final StartingNodes startingNodes = new StartingNodes();
+  private final PlacementLog placementLog = new PlacementLog();
   private final BurstDetector bursts = new BurstDetector();
   private @Nullable Long windowStartMillis;
   private StreamRates rates = new StreamRates(null, ClusterState.EMPTY, Map.of(), Map.of(), 0, 1);
@@ -126,6 +127,10 @@ public final class ShardSamples {
 
   StartingNodes getStartingNodes() {
     return startingNodes;
+  }
+
+  public PlacementLog getPlacementLog() {
+    return placementLog;
   }
 
   public StreamRates getRates() {

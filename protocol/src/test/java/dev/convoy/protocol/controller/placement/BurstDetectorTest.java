@@ -66,9 +66,12 @@ class BurstDetectorTest {
   void tenfoldRateIsRelievedWithinTwentySeconds(int rank) {
     createSettledFleet(200);
 
+    fleet.leader.getController().takePlacementLog();
     fleet.rates[rank] *= 10;
     runSeconds(20);
 
+    assertThat(fleet.leader.getController().takePlacementLog())
+        .anyMatch(line -> line.matches("early rollover from group .*: a burst or a backlog .*"));
     assertThat(findMaxOfferedRate()).isLessThan(MAX_RELIEVED_RATE);
     assertThat(fleet.countPrimariesPerBulk()).isEqualTo(12);
     assertNoRolloverFollows();

@@ -299,6 +299,7 @@ public final class LeaderSession implements Closeable {
       impairments.tick(controller);
       controller.setLeaseHeld(holdsLease(controller));
       controller.tick(System.currentTimeMillis());
+      controller.takePlacementLog().forEach(LOGGER::info);
     }
   }
 }
