@@ -2,6 +2,7 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ShardPlacement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ final class NodeContext {
   final Confirmations confirmations;
   final DamagedShards damagedShards;
   final WindowMemory windowMemory;
+  final PeerDependencies peerDependencies;
   final CopyActivity activity = new CopyActivity();
   final Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   final Map<String, ReceiverSession> receiverSessions = new LinkedHashMap<>();
@@ -43,6 +45,7 @@ final class NodeContext {
     this.confirmations = new Confirmations(host);
     this.damagedShards = new DamagedShards(host);
     this.windowMemory = new WindowMemory(settings);
+    this.peerDependencies = new PeerDependencies(nodeName);
     // A restored cluster repeats its boot ids, while its peers may still know the earlier sessions.
     this.lastSessionId = (bootId << Integer.SIZE) + (host.getWallTimeMillis() & Integer.MAX_VALUE);
   }
@@ -65,6 +68,8 @@ final class NodeContext {
   void removeCopy(ShardCopy copy) {
     copies.remove(copy.shardId);
     activity.activeCopies.remove(copy);
+    peerDependencies.onPlacementChanged(
+        copy.shardId, copy.getPlacement(), ShardPlacement.getDefaultInstance());
     damagedShards.clearDegradation(copy.shardId);
     removedCopyCount++;
   }

@@ -118,6 +118,10 @@ final class ReceiverSession {
     output.writeLong(lastVouchNanos);
   }
 
+  void resumeProbes() {
+    dormancy.reset();
+  }
+
   /** The leader may have lost records, so each follower compares its log again. */
   void onBaseIncarnationChanged() {
     if (crossCluster) {

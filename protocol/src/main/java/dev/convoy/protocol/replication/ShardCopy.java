@@ -432,6 +432,7 @@ final class ShardCopy {
   }
 
   private void setPlacement(ShardPlacement newPlacement, IndexInfo newIndex) {
+    node.peerDependencies.onPlacementChanged(shardId, placement, newPlacement);
     placement = newPlacement;
     index = newIndex;
     voters = Quorum.Voters.of(placement);

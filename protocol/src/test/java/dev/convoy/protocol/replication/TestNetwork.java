@@ -165,6 +165,17 @@ final class TestNetwork {
               .addIndices(index));
     }
 
+    /** Adds the node's entry if the state lacks it. */
+    void updateNode(String nodeName, UnaryOperator<NodeInfo.Builder> update) {
+      NodeInfo info =
+          state.nodes().getOrDefault(nodeName, NodeInfo.newBuilder().setName(nodeName).build());
+      applyDelta(
+          MetadataDelta.newBuilder()
+              .setBaseVersion(state.version())
+              .setVersion(state.version() + 1)
+              .addNodes(update.apply(info.toBuilder())));
+    }
+
     void setUpstream(int shard, String address) {
       ShardPlacement.Builder placement = state.shards().get(new ShardId(1, shard)).toBuilder();
       placement.getUpstreamBuilder().setTransportAddress(address);

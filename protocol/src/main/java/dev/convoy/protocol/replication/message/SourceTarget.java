@@ -6,6 +6,8 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.log.Quorum;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a copy takes its history from, in the copy's local {@code term}. */
@@ -21,6 +23,19 @@ public record SourceTarget(String address, Wire.Mode mode, long term) {
     return pulls
         ? new SourceTarget(upstream.getTransportAddress(), Wire.Mode.FOLLOWER, placement.getTerm())
         : null;
+  }
+
+  /**
+   * Lists the nodes among which {@link #findInCluster} chooses for the copy on {@code nodeName}.
+   */
+  public static List<String> listPossibleSources(ShardPlacement placement, String nodeName) {
+    String primary = placement.getPrimary();
+    if (primary.isEmpty() || primary.equals(nodeName)) {
+      return List.of();
+    }
+    return Quorum.isVoterOrLearner(placement, nodeName)
+        ? List.of(primary)
+        : Stream.concat(Stream.of(primary), placement.getVotersList().stream()).toList();
   }
 
   /** Returns the source of a copy that is not the primary, or null if that node is unknown. */
