@@ -3,11 +3,15 @@ package dev.convoy.server.store;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The shards in which this node may have left unreachable objects. Thread-safe. */
 final class CollectionQueue {
@@ -26,58 +30,89 @@ final class CollectionQueue {
     boolean collectShard(ShardId shardId) throws IOException, InterruptedException;
   }
 
-  /** Only a collection that starts at {@code finalAtNanos} or later ends the request. */
-  private record Request(long dueAtNanos, long finalAtNanos) {}
+  /**
+   * Only a collection that starts at {@code finalAtNanos} or later ends the request. No two
+   * requests have the same {@code sequenceNumber}.
+   */
+  private record Request(
+      ShardId shardId, long dueAtNanos, long finalAtNanos, long sequenceNumber) {}
 
-  private final Map<ShardId, Request> requests = new ConcurrentHashMap<>();
+  private final Map<ShardId, Request> requests = new HashMap<>();
+  private final NavigableSet<Request> requestsByDueTime =
+      new TreeSet<>(
+          Comparator.comparing(Request::dueAtNanos, (a, b) -> Long.signum(a - b))
+              .thenComparingLong(Request::sequenceNumber));
   private final LongSupplier nanoClock;
+  private long nextSequenceNumber;
 
   CollectionQueue(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
   /** Asks for a collection now, and for another after {@code repeatDelay}. */
-  void addShard(ShardId shardId, Duration repeatDelay) {
+  synchronized void addShard(ShardId shardId, Duration repeatDelay) {
     long nowNanos = nanoClock.getAsLong();
-    requests.merge(
+    long finalAtNanos = nowNanos + repeatDelay.toNanos();
+    Request earlier = requests.get(shardId);
+    putRequest(
         shardId,
-        new Request(nowNanos, nowNanos + repeatDelay.toNanos()),
-        (earlier, later) ->
-            earlier.finalAtNanos - later.finalAtNanos > 0
-                ? new Request(nowNanos, earlier.finalAtNanos)
-                : later);
+        nowNanos,
+        earlier != null && earlier.finalAtNanos - finalAtNanos > 0
+            ? earlier.finalAtNanos
+            : finalAtNanos);
   }
 
-  boolean containsShard(ShardId shardId) {
+  synchronized boolean containsShard(ShardId shardId) {
     return requests.containsKey(shardId);
   }
 
-  boolean containsMatchingShard(Predicate<ShardId> predicate) {
+  synchronized boolean containsMatchingShard(Predicate<ShardId> predicate) {
     return requests.keySet().stream().anyMatch(predicate);
   }
 
   /** Stops at the first failure. That shard is then retried after the others. Blocks. */
   void collectDueShards(ShardCollector collector) throws IOException, InterruptedException {
-    long nowNanos = nanoClock.getAsLong();
-    List<Map.Entry<ShardId, Request>> dueRequests =
-        requests.entrySet().stream()
-            .filter(entry -> nowNanos - entry.getValue().dueAtNanos >= 0)
-            .sorted(Map.Entry.comparingByValue((a, b) -> Long.signum(a.dueAtNanos - b.dueAtNanos)))
-            .limit(MAX_SHARDS_PER_RUN)
-            .toList();
-    for (Map.Entry<ShardId, Request> entry : dueRequests) {
-      long finalAtNanos = entry.getValue().finalAtNanos;
+    for (Request request : listDueRequests()) {
       long startNanos = nanoClock.getAsLong();
-      var retry = new Request(startNanos + RETRY_DELAY.toNanos(), finalAtNanos);
       // A request that arrives during the collection replaces this one, and stays.
-      if (requests.replace(entry.getKey(), entry.getValue(), retry)
-          && collector.collectShard(entry.getKey())) {
-        if (startNanos - finalAtNanos >= 0) {
-          requests.remove(entry.getKey(), retry);
+      Request retry = postponeRequest(request, startNanos + RETRY_DELAY.toNanos());
+      if (retry != null && collector.collectShard(request.shardId)) {
+        if (startNanos - request.finalAtNanos >= 0) {
+          removeRequest(retry);
         } else {
-          requests.replace(entry.getKey(), retry, new Request(finalAtNanos, finalAtNanos));
+          postponeRequest(retry, request.finalAtNanos);
         }
       }
     }
+  }
+
+  private synchronized List<Request> listDueRequests() {
+    long nowNanos = nanoClock.getAsLong();
+    return requestsByDueTime.stream()
+        .limit(MAX_SHARDS_PER_RUN)
+        .filter(request -> nowNanos - request.dueAtNanos >= 0)
+        .toList();
+  }
+
+  /** Returns the successor of {@code request}, or null if that has been replaced already. */
+  private synchronized @Nullable Request postponeRequest(Request request, long dueAtNanos) {
+    return request.equals(requests.get(request.shardId))
+        ? putRequest(request.shardId, dueAtNanos, request.finalAtNanos)
+        : null;
+  }
+
+  private synchronized void removeRequest(Request request) {
+    requests.remove(request.shardId, request);
+    requestsByDueTime.remove(request);
+  }
+
+  private Request putRequest(ShardId shardId, long dueAtNanos, long finalAtNanos) {
+    var request = new Request(shardId, dueAtNanos, finalAtNanos, nextSequenceNumber++);
+    Request replaced = requests.put(shardId, request);
+    if (replaced != null) {
+      requestsByDueTime.remove(replaced);
+    }
+    requestsByDueTime.add(request);
+    return request;
   }
 }
