@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reports stored commits that lack an object, so that their primaries upload them again. A shard
@@ -24,11 +23,14 @@ final class CommitVerifier {
 
   private final StoreControl control;
   private final CommitRepository repository;
+  private final DeferredCollections deferredCollections;
   private final SequencedSet<ShardId> pendingShards = new LinkedHashSet<>();
 
-  CommitVerifier(StoreControl control, CommitRepository repository) {
+  CommitVerifier(
+      StoreControl control, CommitRepository repository, DeferredCollections deferredCollections) {
     this.control = control;
     this.repository = repository;
+    this.deferredCollections = deferredCollections;
   }
 
   void addShards(List<ShardId> shardIds) {
@@ -37,27 +39,43 @@ final class CommitVerifier {
 
   /** Stops at the first failure. That shard is then retried after the others. Blocks. */
   void verifyNextShards() throws IOException, InterruptedException {
-
     for (ShardId shardId : pendingShards.stream().limit(MAX_SHARDS_PER_RUN).toList()) {
       pendingShards.addLast(shardId);
-      verifyShard(shardId);
+      deferredCollections.runCheck(shardId, () -> verifyShard(shardId));
       pendingShards.remove(shardId);
     }
   }
 
-  private void verifyShard(ShardId shardId) throws IOException, InterruptedException {
+  /** Returns whether the shard's directory has exactly the objects of its current commit. */
+  private boolean verifyShard(ShardId shardId) throws IOException, InterruptedException {
     ShardPlacement placement = StoreControl.getPlacement(control.getState(), shardId);
     ObjectKey manifestKey = ObjectKey.tryParse(placement.getCommit().getManifestKey());
     if (manifestKey == null) {
-      return;
+      return false;
     }
     Set<ObjectKey> storedKeys = repository.listObjects(manifestKey.directory()).keySet();
-    ObjectKey missingKey = findMissingObject(manifestKey, storedKeys);
+    List<ObjectKey> chunkKeys =
+        storedKeys.contains(manifestKey) ? repository.findChunkKeys(manifestKey) : null;
     ShardPlacement latest = StoreControl.getPlacement(control.getState(), shardId);
-    if (missingKey == null || !latest.getCommit().equals(placement.getCommit())) {
-      return;
+    if (!latest.getCommit().equals(placement.getCommit())) {
+      return false;
     }
+    if (chunkKeys == null) {
+      reportDamage(shardId, manifestKey);
+      return false;
+    }
+    for (ObjectKey key : chunkKeys) {
+      if (!storedKeys.contains(key)) {
+        // One object suffices, because the upload stores every chunk that its own listing lacks.
+        reportDamage(shardId, key);
+        return false;
+      }
+    }
+    return storedKeys.size() == Set.copyOf(chunkKeys).size() + 1;
+  }
 
+  private void reportDamage(ShardId shardId, ObjectKey missingKey)
+      throws IOException, InterruptedException {
     TransferPool.waitForResult(
         control
             .submit(
@@ -65,15 +83,5 @@ final class CommitVerifier {
                 shardId,
                 StoreCommand.newBuilder().setReportDamage(missingKey.getName()))
             .orTimeout(REPORT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
-  }
-
-  /** One object suffices, because the upload stores every chunk that its own listing lacks. */
-  private @Nullable ObjectKey findMissingObject(ObjectKey manifestKey, Set<ObjectKey> storedKeys)
-      throws IOException {
-    List<ObjectKey> chunkKeys =
-        storedKeys.contains(manifestKey) ? repository.findChunkKeys(manifestKey) : null;
-    return chunkKeys == null
-        ? manifestKey
-        : chunkKeys.stream().filter(key -> !storedKeys.contains(key)).findFirst().orElse(null);
   }
 }

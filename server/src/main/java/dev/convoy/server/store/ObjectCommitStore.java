@@ -98,6 +98,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final ShardLocks directoryLocks = new ShardLocks();
   private final ExecutorService executor;
   private final CollectionQueue collections = new CollectionQueue(System::nanoTime);
+  private final DeferredCollections deferredCollections = new DeferredCollections(collections);
   private final CollectionQueue restoreScans = new CollectionQueue(System::nanoTime);
 
   /** The targets of ended restore copies, whose writes may have followed the sweep of a failure. */
@@ -325,6 +326,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   @Override
   public boolean isCollectionPending(ShardId shardId) {
+    // The caller waits for the collection, so it must not take the pace of the verification.
+    deferredCollections.queueCollection(shardId);
     return collections.containsShard(shardId) || restoreScans.containsShard(shardId);
   }
 
@@ -336,6 +339,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     return isSweepPending
         || restoringShards.stream().anyMatch(isUnused)
         || restoreCollections.containsMatchingShard(isUnused);
+  }
+
+  DeferredCollections getDeferredCollections() {
+    return deferredCollections;
   }
 
   void setSweepPending(boolean isPending) {

@@ -5,6 +5,7 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.store.MaintenancePlanner;
@@ -72,7 +73,8 @@ final class StoreMaintenance implements MetadataService.Listener {
     this.nanoClock = nanoClock;
     this.ownsPrefix = ownsPrefix;
     planner = new MaintenancePlanner(nodeName);
-    verifier = new CommitVerifier(control, store.getLocalRepository());
+    verifier =
+        new CommitVerifier(control, store.getLocalRepository(), store.getDeferredCollections());
     nextSweepNanos = nanoClock.getAsLong();
     nextRecheckNanos = nextSweepNanos;
     nextPositionNanos = nextSweepNanos + POSITION_INTERVAL.toNanos();
@@ -97,9 +99,12 @@ final class StoreMaintenance implements MetadataService.Listener {
     if (MaintenancePlanner.mayReleaseDirectory(delta)) {
       lastRemovalVersion = state.version();
       store.setSweepPending(true);
-      delta.getRemovedShardsList().forEach(key -> store.forgetAttempts(ShardId.fromKey(key)));
+      for (ShardKey key : delta.getRemovedShardsList()) {
+        store.forgetAttempts(ShardId.fromKey(key));
+        store.getDeferredCollections().removeShard(ShardId.fromKey(key));
+      }
     }
-    planner.takeInheritedShards().forEach(store::scheduleCollection);
+    planner.takeInheritedShards().forEach(shardId -> collectInheritedShard(state, shardId));
     planner.takeRestoredShards().forEach(store::scheduleRestoreScan);
   }
 
@@ -119,6 +124,22 @@ final class StoreMaintenance implements MetadataService.Listener {
     for (RetriedTask task : tasks) {
       task.runIfDue();
     }
+  }
+
+  private void collectInheritedShard(ClusterState state, ShardId shardId) {
+    ShardPlacement placement = StoreControl.getPlacement(state, shardId);
+    // The planner has every inherited shard with a stored commit verified.
+    if (state.indexTable().isFrozen(shardId.indexUuid())
+        && !placement.getCommit().getManifestKey().isEmpty()) {
+      store.getDeferredCollections().addShard(shardId, placement.getTerm());
+    } else {
+      store.scheduleCollection(shardId);
+    }
+  }
+
+  /** The lock keeps a verification from preceding the deferral of the shard's collection. */
+  private synchronized List<ShardId> takeUnverifiedShards() {
+    return planner.takeUnverifiedShards();
   }
 
   private void probeStore() throws IOException {
@@ -190,7 +211,7 @@ final class StoreMaintenance implements MetadataService.Listener {
   /** Until the claim is confirmed, another cluster may still delete objects under the prefix. */
   private void verifyCommits() throws IOException, InterruptedException {
     if (ownsPrefix.getAsBoolean()) {
-      verifier.addShards(planner.takeUnverifiedShards());
+      verifier.addShards(takeUnverifiedShards());
       verifier.verifyNextShards();
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.model.Sha256;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
@@ -135,6 +136,42 @@ class StoreMaintenanceTest {
     runMaintenance(Duration.ofSeconds(1));
 
     assertThat(region.store.objects).doesNotContainKey(leftKey);
+    assertThat(commitStore.isCollectionPending(SHARD)).isFalse();
+  }
+
+  @Test
+  void inheritedFrozenShardWithoutGarbageIsListedOnce() throws Exception {
+    runMaintenance(Duration.ofSeconds(1));
+    inheritFrozenShard();
+    region.store.listingCount.set(0);
+
+    runMaintenance(Duration.ofSeconds(5));
+
+    assertThat(region.store.listingCount).hasValue(1);
+    assertThat(commitStore.isCollectionPending(SHARD)).isFalse();
+  }
+
+  @Test
+  void inheritedFrozenShardLosesItsGarbageWithoutAnErasureRequest() throws Exception {
+    inheritFrozenShard();
+    String leftKey = putUnreferencedObject(SHARD);
+
+    runMaintenance(Duration.ofSeconds(2));
+
+    assertThat(region.store.objects).hasSize(1).doesNotContainKey(leftKey);
+    assertThat(commitStore.isCollectionPending(SHARD)).isFalse();
+  }
+
+  @Test
+  void erasureRequestCollectsAnInheritedFrozenShardBeforeItsVerification() throws Exception {
+    ownsPrefix = false;
+    inheritFrozenShard();
+    String leftKey = putUnreferencedObject(SHARD);
+    assertThat(commitStore.isCollectionPending(SHARD)).isTrue();
+
+    runMaintenance(Duration.ofSeconds(1));
+
+    assertThat(region.store.objects).hasSize(1).doesNotContainKey(leftKey);
     assertThat(commitStore.isCollectionPending(SHARD)).isFalse();
   }
 
@@ -284,6 +321,15 @@ class StoreMaintenanceTest {
 
     assertThat(region.control.getState().cluster().getUuid())
         .isNotEqualTo(backup.cluster().getUuid());
+  }
+
+  private void inheritFrozenShard() throws Exception {
+    commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
+    IndexInfo.Builder index = IndexInfo.newBuilder().setUuid(SHARD.indexUuid()).setShardCount(1);
+    applyDelta(
+        MetadataDelta.newBuilder()
+            .addIndices(FrozenLogs.closeIndex(index).clearUnconfirmedShards().setFreezeId(1)));
+    assignPrimary(region.getPlacement().toBuilder().setTerm(2));
   }
 
   private void activateSafetyRules() {
