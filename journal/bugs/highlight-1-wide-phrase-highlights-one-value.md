@@ -1,9 +1,10 @@
 # highlight-1: a phrase with a large slop highlights only one value of an array
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fixes of searches, on real processes. Kind: wrong answer, in plain use. The fix of public-9 caused it.
 - **How it shows.** With `slop: 100` and `number_of_fragments: 0`, an array with three matching values gives one fragment. Release 0.4.0 and OpenSearch give three.
-- **Cause, by reading.** `Highlighter.findFragments` asks Lucene for one passage. That was one per value, and is now one per array.
-- **Not yet tried.** With a count of 0, pass the number of values. The limit of 1,000,000 analyzed characters also applies to the joined array, where the manual says per value.
-- **Test.** `system-tests/cases/search/highlight_1_wide_phrase_highlights_one_value.py`.
+- **Cause.** `Highlighter.findFragments` asks Lucene for one passage. That was one per value, and is now one per array.
+- **Same mistake.** The limit of 1,000,000 analyzed characters applied to the joined array, where the manual says per value.
+- **Fix.** With a count of 0, each value may have a passage. Values are joined in runs of up to that limit, so only a phrase across two runs has no highlight.
+- **Tests.** `HighlightTest.widePhraseHighlightsEveryValueOfAnArray`, and `system-tests/cases/search/highlight_1_wide_phrase_highlights_one_value.py`.

@@ -221,6 +221,8 @@ final class GenerationIndependenceTest {
     "float,0.0005",
     "double,0.0005",
     "double,12345678.5",
+    "double,12345678901234567000",
+    "float,10000000000000000000",
     "boolean,true",
     "date,2027-01-04T00:00:00.000Z"
   })
@@ -239,6 +241,32 @@ final class GenerationIndependenceTest {
       assertThat(SearchableShard.searchNodes(nodes, "{'collapse':{'field':'v'}}").findValues("_id"))
           .hasSize(1);
     }
+  }
+
+  @Test
+  void largeDoubleEqualsItsUnsignedLong() throws IOException {
+    List<List<SearchableShard>> nodes =
+        List.of(List.of(openShard("double")), List.of(openShard("unsigned_long")));
+    writeDocument(nodes.get(0).getFirst(), 0, "9223372036854775808");
+    writeDocument(nodes.get(1).getFirst(), 1, "9223372036854775808");
+
+    JsonNode response =
+        SearchableShard.searchNodes(
+            nodes,
+            "{'collapse':{'field':'v'},'aggs':{'a':{'terms':{'field':'v'}},'b':{'cardinality':{'field':'v'}}}}");
+    assertThat(response.findValues("key")).hasSize(1);
+    assertThat(response.at("/aggregations/b/value").asInt()).isEqualTo(1);
+    assertThat(response.findValues("_id")).hasSize(1);
+  }
+
+  @Test
+  void identicalDocValueFieldsCountOnce() throws IOException {
+    SearchableShard shard = openShard("date");
+    writeDocument(shard, 0, "'2027-01-04'");
+
+    String entries = "{'field':'v','format':'yyyy'},".repeat(9) + "{'field':'v','format':'MM'}";
+    assertThat(shard.search("{'docvalue_fields':[" + entries + "]}").findValue("fields"))
+        .hasToString("{\"v\":[\"2027\",\"01\"]}");
   }
 
   @Test

@@ -67,6 +67,22 @@ final class HighlightTest {
         .containsExactly("a");
   }
 
+  @Test
+  void widePhraseHighlightsEveryValueOfAnArray() throws IOException {
+    String filler = "w ".repeat(300_000);
+    shard.writeItems(
+        List.of(
+            createItem(
+                "a",
+                "{'note':['open door','%s','door open','%1$s','open old door']}"
+                    .formatted(filler))));
+
+    JsonNode response =
+        shard.search(
+            "{'query':{'match_phrase':{'note':{'query':'open door','slop':100}}},'highlight':{'fields':{'note':{'number_of_fragments':0}}}}");
+    assertThat(response.findValue("highlight").required("note")).hasSize(3);
+  }
+
   private List<String> highlightNote(String note, String options) throws IOException {
     shard.writeItems(List.of(createItem("a", "{'note':'" + note + "'}")));
     return shard

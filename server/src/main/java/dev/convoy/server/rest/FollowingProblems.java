@@ -25,9 +25,9 @@ final class FollowingProblems {
           .formatted(
               cluster.getLeader(), listNames(indices.stream().map(ClusterState::getAccessName)));
     }
-    if (!cluster.getCatalog().getRestoredLeader().isEmpty()) {
+    if (!AbandonedTails.getRestoredLeader(cluster).isEmpty()) {
       return "the leader [%s] was restored to below this cluster's epoch, so this cluster may hold the only copy of later writes. Save their documents, and send POST /_failover/accept_loss to this cluster, which then copies all indices again"
-          .formatted(cluster.getCatalog().getRestoredLeader());
+          .formatted(AbandonedTails.getRestoredLeader(cluster));
     }
     List<IndexInfo> keptIndices = AbandonedTails.listKeptIndices(state);
     return keptIndices.isEmpty()

@@ -159,7 +159,7 @@ public final class CardinalityAggregator implements Aggregator {
                     terms == null || value == ValueSource.MISSING_TERM_ID
                         ? Objects.requireNonNull(source.missingTerm())
                         : Values.decodeUtf8(terms.readTerm((int) value)))
-                : Values.decodeKey(source.type(), value);
+                : source.decodeKey(value);
         return HashSample.computeHash(keyConverter == null ? key : keyConverter.apply(key), buffer);
       };
     }

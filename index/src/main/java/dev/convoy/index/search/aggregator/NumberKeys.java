@@ -47,6 +47,6 @@ record NumberKeys(ValueSource source, ValueSource.Bounds bounds) implements KeyS
 
   @Override
   public void writeKey(long key, ByteWriter output) {
-    Values.write(output, Values.decodeKey(source.type(), key));
+    Values.write(output, source.decodeKey(key));
   }
 }

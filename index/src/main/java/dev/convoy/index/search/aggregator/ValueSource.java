@@ -6,6 +6,7 @@ import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.match.DocumentSet;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.NumericUtils;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A field as one mapping's aggregations read it.
  *
  * @param convertsIntegers whether an integer column is read as the type double
+ * @param hasUnsignedPeer whether a mapping of the target has the field as an {@code unsigned_long}
  * @param missingNumber the stored value of a document without one
  * @param missingTerm the term of a document without one
  */
@@ -22,6 +24,7 @@ public record ValueSource(
     String field,
     FieldType type,
     boolean convertsIntegers,
+    boolean hasUnsignedPeer,
     @Nullable Long missingNumber,
     @Nullable String missingTerm) {
   /** The term id of {@link #missingTerm}. */
@@ -47,6 +50,10 @@ public record ValueSource(
       column.setMissingValue(missingNumber == null ? MISSING_TERM_ID : missingNumber);
     }
     return column;
+  }
+
+  Number decodeKey(long storedValue) {
+    return Values.decodeKey(type, storedValue, hasUnsignedPeer);
   }
 
   boolean hasMissingValue() {

@@ -42,6 +42,6 @@ public record KeywordText(FieldType type, DateFormat dateFormat) {
 
   /** Returns the double with the same shortest decimal as a fraction. An integer stays exact. */
   public static double widenByDecimal(float value) {
-    return value == (double) (long) value ? value : Double.parseDouble(Float.toString(value));
+    return Values.isLong(value) ? value : Double.parseDouble(Float.toString(value));
   }
 }

@@ -10,7 +10,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -56,21 +55,31 @@ public final class Values {
     return new String(term.bytes, term.offset, term.length, UTF_8);
   }
 
-  /** Like {@link #decode}, but equal numbers of different types become equal objects. */
-  public static Number decodeKey(FieldType type, long storedValue) {
+  /**
+   * Like {@link #decode}, but equal numbers of different types become equal objects.
+   *
+   * @param hasUnsignedPeer whether another mapping has the field as an {@code unsigned_long}
+   */
+  public static Number decodeKey(FieldType type, long storedValue, boolean hasUnsignedPeer) {
     if (!type.isFloatingPoint()) {
       return decode(type, storedValue);
     }
     double value = type.decodeDouble(storedValue);
-    return Objects.requireNonNullElse(findInteger(value), value);
+    if (isLong(value)) {
+      return (long) value;
+    }
+    return hasUnsignedPeer ? convertToUnsigned(value) : (Number) value;
   }
 
-  /** Returns {@code value} as a {@code long} or {@code unsigned_long} would hold it, or null. */
-  private static @Nullable Number findInteger(double value) {
-    if (value >= 0x1p63) {
-      return value < 0x1p64 ? new BigDecimal(value).toBigInteger() : null;
-    }
-    return value == (double) (long) value ? (Number) (long) value : null;
+  /** Returns {@code value} as an {@code unsigned_long} holds it if only that can, or unchanged. */
+  public static Number convertToUnsigned(Number value) {
+    double number = value.doubleValue();
+    return number >= 0x1p63 && number < 0x1p64 ? toDecimal(value).toBigInteger() : value;
+  }
+
+  /** The cast saturates at 2^63, and its result rounds back to that. */
+  static boolean isLong(double value) {
+    return value < 0x1p63 && value == (double) (long) value;
   }
 
   /**
@@ -87,9 +96,8 @@ public final class Values {
   public static String formatKey(Object value) {
     if (value instanceof Float || value instanceof Double) {
       double number = ((Number) value).doubleValue();
-      Number integer = findInteger(number);
-      return integer != null
-          ? integer.toString()
+      return isLong(number)
+          ? Long.toString((long) number)
           : BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
     }
     return value.toString();

@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param field null if the mapping lacks it, so that no document has a key
  * @param widensFloats whether another generation maps this {@code float} as a keyword
+ * @param hasUnsignedPeer whether a generation maps the field as an {@code unsigned_long}
  */
-public record CollapseField(@Nullable MappedField field, boolean widensFloats) {
+public record CollapseField(
+    @Nullable MappedField field, boolean widensFloats, boolean hasUnsignedPeer) {
   /** Reads the keys of one segment. */
   @FunctionalInterface
   public interface KeyReader {
@@ -39,7 +41,10 @@ public record CollapseField(@Nullable MappedField field, boolean widensFloats) {
       throw Fields.createTypeError(field, "collapse");
     }
     KeywordText text = lookup.findKeywordText(name);
-    return new CollapseField(field, text != null && text.type() == FieldType.FLOAT);
+    return new CollapseField(
+        field,
+        text != null && text.type() == FieldType.FLOAT,
+        Fields.hasUnsignedType(lookup.listTargetDefinitions(name)));
   }
 
   /** Returns a reader of each document's key, which is its smallest value. */
@@ -53,9 +58,16 @@ public record CollapseField(@Nullable MappedField field, boolean widensFloats) {
     }
     SortedNumericDocValues numbers = DocValues.getSortedNumeric(reader, field.columnName());
     return doc -> {
-      Object key =
-          numbers.advanceExact(doc) ? Values.decode(field.type(), numbers.nextValue()) : null;
-      return widensFloats && key instanceof Float number ? KeywordText.widenByDecimal(number) : key;
+      if (!numbers.advanceExact(doc)) {
+        return null;
+      }
+      Number key = Values.decode(field.type(), numbers.nextValue());
+      if (hasUnsignedPeer && field.type().isFloatingPoint()) {
+        return Values.convertToUnsigned(key);
+      }
+      return widensFloats && key instanceof Float number
+          ? (Number) KeywordText.widenByDecimal(number)
+          : key;
     };
   }
 

@@ -59,6 +59,12 @@ public final class FieldFetcher {
       return field.conversion() instanceof Conversion.NanosDate;
     }
 
+    boolean hasSameFormat(Selection other) {
+      return format == null || other.format == null
+          ? format == other.format
+          : format.getPattern().equals(other.format.getPattern());
+    }
+
     String getColumnName() {
       return hasNanos() ? field.columnName() + Conversion.NanosDate.SUFFIX : field.columnName();
     }
@@ -167,7 +173,7 @@ public final class FieldFetcher {
         if (!isDocValue) {
           selections.clear();
         }
-        if (!selections.contains(selection)) {
+        if (selections.stream().noneMatch(selection::hasSameFormat)) {
           selections.add(selection);
         }
         SearchLimits.checkLimit(
@@ -188,7 +194,7 @@ public final class FieldFetcher {
     }
     MappedField field =
         isDocValue ? Fields.findDocValuesField(mapping, pattern) : mapping.findField(pattern);
-    if (isInNestedObject(pattern) || (field != null && field.isBinary())) {
+    if (!isDocValue && (isInNestedObject(pattern) || (field != null && field.isBinary()))) {
       throw ConvoyException.illegalArgument(
           "[fields] cannot return the [binary] or [nested] value [%s]; select it with [_source]"
               .formatted(pattern));

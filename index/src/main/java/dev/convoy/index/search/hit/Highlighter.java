@@ -229,18 +229,43 @@ public final class Highlighter {
   private Stream<String> findFragments(
       HighlightedField field, List<String> values, SearchBudget budget) {
     if (field.arrayHighlighter != null && values.size() > 1) {
-      // Lucene separates the values of a field by NUL characters.
-      String text =
-          values.stream().map(value -> value.replace('\0', ' ')).collect(Collectors.joining("\0"));
-      return findFragments(field, field.arrayHighlighter, text, budget);
+      return groupValues(values).stream()
+          .flatMap(
+              group ->
+                  findFragments(
+                      field, field.arrayHighlighter, joinValues(group), group.size(), budget));
     }
     return values.stream()
         .filter(value -> value.length() <= field.ignoreAbove)
-        .flatMap(value -> findFragments(field, field.highlighter, value, budget));
+        .flatMap(value -> findFragments(field, field.highlighter, value, 1, budget));
+  }
+
+  /** Splits {@code values} into runs that are analyzed whole when joined, or have one value. */
+  private static List<List<String>> groupValues(List<String> values) {
+    List<List<String>> groups = new ArrayList<>();
+    long length = 0;
+    for (String value : values) {
+      if (groups.isEmpty() || length + value.length() > MAX_ANALYZED_CHARACTERS) {
+        groups.add(new ArrayList<>());
+        length = 0;
+      }
+      groups.getLast().add(value);
+      length += value.length() + 1;
+    }
+    return groups;
+  }
+
+  /** Lucene separates the values of a field by NUL characters. */
+  private static String joinValues(List<String> values) {
+    return values.stream().map(value -> value.replace('\0', ' ')).collect(Collectors.joining("\0"));
   }
 
   private Stream<String> findFragments(
-      HighlightedField field, UnifiedHighlighter highlighter, String value, SearchBudget budget) {
+      HighlightedField field,
+      UnifiedHighlighter highlighter,
+      String value,
+      int valueCount,
+      SearchBudget budget) {
     budget.checkDeadline();
     String text = value.substring(0, Math.min(value.length(), MAX_ANALYZED_CHARACTERS));
     try (SearchBudget analysisBudget = budget.createChild()) {
@@ -251,7 +276,9 @@ public final class Highlighter {
               field.columnName,
               query,
               text,
-              Math.clamp(field.maxFragmentCount, 1, SearchLimits.MAX_CLAUSE_COUNT));
+              field.maxFragmentCount == 0
+                  ? valueCount
+                  : Math.min(field.maxFragmentCount, SearchLimits.MAX_CLAUSE_COUNT));
       return found instanceof String[] fragments ? Stream.of(fragments) : Stream.empty();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

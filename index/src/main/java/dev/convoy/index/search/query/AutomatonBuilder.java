@@ -8,7 +8,6 @@ import java.util.List;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
-import org.apache.lucene.util.automaton.Transition;
 
 /**
  * Builds the automaton of one regular expression operator by operator. {@link RegExp#toAutomaton}
@@ -19,42 +18,22 @@ final class AutomatonBuilder {
   /** The sum of the states and transitions of all intermediate automata. */
   private static final long MAX_SIZE = 1_000_000;
 
-  /** Lucene's work limit for determinizing counts in units of this many visited states. */
-  private static final int STATES_PER_WORK_UNIT = 10;
-
-  /** A visit of a transition that allocates nothing costs about this much less than adding one. */
-  private static final int VISITS_PER_TRANSITION = 32;
-
-  /** The same for a transition that a sequential scan skips. */
+  /** Adding a transition costs about as much as skipping this many in a sequential scan. */
   private static final int SCANNED_PER_TRANSITION = 1_024;
 
-  /** The entries of the table that matches terms, which has one per state and class of bytes. */
-  private static final long MAX_TABLE_SIZE = 16 << 20;
-
-  /**
-   * A range outside ASCII takes about this many states, and a bound this many classes, in UTF-8.
-   */
-  private static final int UTF8_FACTOR = 4;
-
   private final String option;
+  private final AutomatonProducts products;
   private long chargedSize;
 
   /** {@code option} names the pattern in errors. */
   AutomatonBuilder(String option) {
     this.option = option;
+    this.products = new AutomatonProducts(option);
   }
 
   /** Returns a deterministic automaton. Throws a 400, or one of Lucene's exceptions. */
   Automaton compile(RegExp expression) {
-    Automaton automaton = determinize(buildNode(expression));
-    long byteStateCount =
-        automaton.getNumStates() + UTF8_FACTOR * countNonAsciiTransitions(automaton);
-    int byteClassCount = Math.min(256, UTF8_FACTOR * automaton.getStartPoints().length);
-    SearchLimits.checkLimit(
-        "the table of [" + option + "] with its repetitions",
-        byteStateCount * byteClassCount,
-        MAX_TABLE_SIZE);
-    return automaton;
+    return products.determinize(buildNode(expression));
   }
 
   @SuppressWarnings("deprecation") // Elasticsearch's syntax has the complement operator.
@@ -62,13 +41,14 @@ final class AutomatonBuilder {
     return switch (node.kind) {
       case REGEXP_UNION -> unite(buildOperands(node));
       case REGEXP_CONCATENATION -> concatenate(buildOperands(node));
-      case REGEXP_INTERSECTION -> intersect(buildNode(node.exp1), buildNode(node.exp2));
+      case REGEXP_INTERSECTION ->
+          chargeCopy(products.intersect(buildNode(node.exp1), buildNode(node.exp2)));
       case REGEXP_OPTIONAL -> Operations.optional(chargeCopy(buildNode(node.exp1)));
       case REGEXP_REPEAT -> repeat(buildNode(node.exp1));
       case REGEXP_REPEAT_MIN -> repeatAtLeast(buildNode(node.exp1), node.min);
       case REGEXP_REPEAT_MINMAX -> repeatBetween(buildNode(node.exp1), node.min, node.max);
       case REGEXP_COMPLEMENT, REGEXP_DEPRECATED_COMPLEMENT ->
-          Operations.complement(chargeCopy(determinize(buildNode(node.exp1))), 0);
+          Operations.complement(chargeCopy(products.determinize(buildNode(node.exp1))), 0);
       default -> node.toAutomaton();
     };
   }
@@ -108,13 +88,6 @@ final class AutomatonBuilder {
     }
   }
 
-  private Automaton intersect(Automaton left, Automaton right) {
-    chargeSize(
-        (long) left.getNumStates() * right.getNumStates()
-            + (long) left.getNumTransitions() * right.getNumTransitions());
-    return Operations.intersection(left, right);
-  }
-
   private Automaton repeat(Automaton operand) {
     chargeSize(
         getSize(operand) + (countAcceptingStates(operand) + 1) * countFirstTransitions(operand));
@@ -146,24 +119,6 @@ final class AutomatonBuilder {
     return Operations.repeat(operand, minCount, maxCount);
   }
 
-  /**
-   * Lucene's limit counts only states. Each one that it visits can add a transition per character
-   * class, and has all its own transitions read.
-   */
-  private Automaton determinize(Automaton automaton) {
-    if (automaton.isDeterministic()) {
-      return automaton;
-    }
-    long sizePerState = automaton.getStartPoints().length;
-    for (int state = 0; state < automaton.getNumStates(); state++) {
-      sizePerState =
-          Math.max(sizePerState, automaton.getNumTransitions(state) / VISITS_PER_TRANSITION);
-    }
-    long workLimit = 2 * MAX_SIZE / STATES_PER_WORK_UNIT / sizePerState;
-    return Operations.determinize(
-        automaton, (int) Math.min(workLimit, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
-  }
-
   private Automaton chargeCopy(Automaton automaton) {
     chargeSize(getSize(automaton));
     return automaton;
@@ -185,17 +140,5 @@ final class AutomatonBuilder {
 
   private static long countFirstTransitions(Automaton automaton) {
     return automaton.getNumStates() == 0 ? 0 : automaton.getNumTransitions(0);
-  }
-
-  private static long countNonAsciiTransitions(Automaton automaton) {
-    long count = 0;
-    var transition = new Transition();
-    for (int state = 0; state < automaton.getNumStates(); state++) {
-      for (int index = automaton.initTransition(state, transition); index > 0; index--) {
-        automaton.getNextTransition(transition);
-        count += transition.max >= 0x80 ? 1 : 0;
-      }
-    }
-    return count;
   }
 }

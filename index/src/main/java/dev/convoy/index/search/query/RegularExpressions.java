@@ -7,11 +7,25 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.util.UnicodeUtil;
 import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.apache.lucene.util.automaton.Transition;
+import org.apache.lucene.util.automaton.UTF32ToUTF8;
 
 /** Compiles Lucene's regular expressions with bounded work. */
 public final class RegularExpressions {
+  /** The entries of the table that matches terms, which has one per state and class of bytes. */
+  private static final long MAX_TABLE_SIZE = 16 << 20;
+
+  /**
+   * A range outside ASCII takes about this many states, and a bound this many classes, in UTF-8.
+   */
+  private static final int UTF8_FACTOR = 4;
+
+  /** Bounds the heap of the conversion to UTF-8. */
+  private static final long MAX_NON_ASCII_TRANSITION_COUNT = 500_000;
+
   private RegularExpressions() {}
 
   /** Returns a deterministic automaton, or throws a 400 that names {@code option}. */
@@ -21,6 +35,27 @@ public final class RegularExpressions {
         option,
         pattern,
         () -> new AutomatonBuilder(option).compile(parsePattern(pattern, syntaxFlags, matchFlags)));
+  }
+
+  /** Like {@link #compilePattern}, for a query. That also builds a table to match UTF-8 terms. */
+  static Automaton compileQueryPattern(String pattern, int syntaxFlags, int matchFlags) {
+    Automaton automaton = compilePattern("regexp", pattern, syntaxFlags, matchFlags);
+    long nonAsciiCount = countNonAsciiTransitions(automaton);
+    long estimatedSize =
+        (automaton.getNumStates() + UTF8_FACTOR * nonAsciiCount)
+            * Math.min(256, UTF8_FACTOR * automaton.getStartPoints().length);
+    // Characters with a common prefix share their states, so only a conversion tells the size.
+    if (estimatedSize > MAX_TABLE_SIZE) {
+      SearchLimits.checkLimit(
+          "the non-ASCII transitions of [regexp]", nonAsciiCount, MAX_NON_ASCII_TRANSITION_COUNT);
+      Automaton bytes =
+          Operations.determinize(new UTF32ToUTF8().convert(automaton), Integer.MAX_VALUE);
+      SearchLimits.checkLimit(
+          "the table of [regexp] with its repetitions",
+          (long) bytes.getNumStates() * bytes.getStartPoints().length,
+          MAX_TABLE_SIZE);
+    }
+    return automaton;
   }
 
   /** Throws the 400 of {@link #compilePattern} for a pattern that is too long or malformed. */
@@ -74,5 +109,17 @@ public final class RegularExpressions {
         pattern,
         syntaxFlags == RegExp.ALL ? RegExp.ALL | RegExp.DEPRECATED_COMPLEMENT : syntaxFlags,
         matchFlags);
+  }
+
+  private static long countNonAsciiTransitions(Automaton automaton) {
+    long count = 0;
+    var transition = new Transition();
+    for (int state = 0; state < automaton.getNumStates(); state++) {
+      for (int index = automaton.initTransition(state, transition); index > 0; index--) {
+        automaton.getNextTransition(transition);
+        count += transition.max >= 0x80 ? 1 : 0;
+      }
+    }
+    return count;
   }
 }

@@ -198,7 +198,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
         name,
         "regexp",
         pattern,
-        text -> RegularExpressions.compilePattern("regexp", text, syntaxFlags, matchFlags),
+        text -> RegularExpressions.compileQueryPattern(text, syntaxFlags, matchFlags),
         text -> matchFlags == 0 ? RegularExpressions.findLiteral(text, syntaxFlags) : "");
   }
 

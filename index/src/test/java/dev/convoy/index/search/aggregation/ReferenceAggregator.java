@@ -179,7 +179,7 @@ public final class ReferenceAggregator {
     FieldType type = source.getField(shard).type();
     return value instanceof String term
         ? Values.decodeTerm(type, term)
-        : Values.decodeKey(type, (Long) value);
+        : Values.decodeKey(type, (Long) value, /* hasUnsignedPeer= */ false);
   }
 
   private Map<Object, List<Match>> groupMatches(

@@ -56,6 +56,9 @@ class RegularExpressionsTest {
         words,
         ".*(" + words + ").*",
         "[A-Za-z0-9._%+-]{1,64}\\@[A-Za-z0-9.-]{1,255}\\.[a-z]{2,63}",
+        ".*(" + words.substring(0, 400) + ").*&~(.*(" + words.substring(400, 800) + ").*)",
+        ".*(" + generateWords('а', 32, 80, 8) + ").*",
+        ".*(" + generateWords('一', 5_000, 60, 3) + ").*",
         "\\w{1,4000}",
         "a{0,9999}",
         ".{9999}",
@@ -69,6 +72,27 @@ class RegularExpressionsTest {
   @MethodSource("listOrdinaryPatterns")
   void acceptsALargeOrdinaryPattern(String pattern) {
     assertThat(compile(pattern).isDeterministic()).isTrue();
+  }
+
+  @Test
+  void acceptsACaseInsensitiveListOfWords() {
+    for (String pattern :
+        List.of(
+            ".*(" + generateWords('а', 32, 40, 8) + ").*",
+            ".*error.*|.*timeout.*|.*refused.*|.*broken.*|.*delayed.*|.*missing.*|.*damaged.*")) {
+      Automaton automaton =
+          RegularExpressions.compileQueryPattern(pattern, RegExp.ALL, RegExp.CASE_INSENSITIVE);
+      assertThat(automaton.isDeterministic()).isTrue();
+    }
+  }
+
+  private static String generateWords(
+      char firstLetter, int letterCount, int wordCount, int length) {
+    var random = new Random(1);
+    return IntStream.range(0, wordCount)
+        .mapToObj(_ -> random.ints(length, firstLetter, firstLetter + letterCount).toArray())
+        .map(letters -> new String(letters, 0, length))
+        .collect(Collectors.joining("|"));
   }
 
   @Test
@@ -103,6 +127,6 @@ class RegularExpressionsTest {
   }
 
   private static Automaton compile(String pattern) {
-    return RegularExpressions.compilePattern("regexp", pattern, RegExp.ALL, 0);
+    return RegularExpressions.compileQueryPattern(pattern, RegExp.ALL, 0);
   }
 }

@@ -53,13 +53,23 @@ public final class AbandonedTails {
         : List.of();
   }
 
+  /**
+   * Returns the leader of the restricted follower {@code cluster} if it was restored to below that
+   * one's epoch, or else an empty string.
+   */
+  public static String getRestoredLeader(ClusterInfo cluster) {
+    return cluster.getCatalog().getHasLimitedScope() && !Leadership.isLeader(cluster)
+        ? cluster.getCatalog().getRestoredLeader()
+        : "";
+  }
+
   /** Handles {@code accept_loss} on a follower. It fails while the leader may recover writes. */
   public static void acceptLoss(Transaction transaction) {
     ClusterState state = transaction.getState();
     ClusterInfo current = state.cluster();
-    if (!current.getCatalog().getRestoredLeader().isEmpty()) {
+    if (!getRestoredLeader(current).isEmpty()) {
       // A log cannot return to a lower epoch, so this cluster starts again without its copies.
-      Following.join(transaction, current.getCatalog().getRestoredLeader());
+      Following.join(transaction, getRestoredLeader(current));
       removeIndices(transaction, listFollowedIndices(transaction.getState(), _ -> true));
       return;
     }

@@ -261,6 +261,7 @@ public final class Leadership {
 
   private static FailoverInfo.Builder enterEpoch(
       ClusterInfo.Builder cluster, long epoch, String leader) {
+    cluster.getCatalogBuilder().clearRestoredLeader();
     return cluster
         .setEpoch(epoch)
         .setLeader(leader)

@@ -93,6 +93,28 @@ class AbandonedTailsTest {
         .isEqualTo(AbandonedBranches.NONE);
   }
 
+  @Test
+  void restoredLeaderCountsOnlyForARestrictedFollowerInTheSameEpoch() {
+    home.update(Completeness::trackLineage);
+    partner.follow(home, "*");
+    east.follow(home, "*");
+    mirrorLimitedSnapshot(home);
+    partner.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster -> cluster.getCatalogBuilder().setRestoredLeader("home")));
+    ClusterState reported = partner.getState();
+    assertThat(AbandonedTails.getRestoredLeader(reported.cluster())).isEqualTo("home");
+
+    partner.promote(Epochs.pack(2, 1));
+    assertThat(AbandonedTails.getRestoredLeader(partner.getState().cluster())).isEmpty();
+
+    partner.restoreState(reported);
+    east.promote(Epochs.pack(2, 1));
+    partner.enterEpochOf(east);
+    assertThat(AbandonedTails.getRestoredLeader(partner.getState().cluster())).isEmpty();
+  }
+
   private void mirrorLimitedSnapshot(ControllerFixture leader) {
     MetadataDelta.Builder snapshot = leader.exportCatalog(0, "partner").toBuilder().clearChanges();
     snapshot

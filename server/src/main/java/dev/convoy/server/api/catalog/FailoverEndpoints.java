@@ -5,6 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
+import dev.convoy.protocol.controller.following.AbandonedTails;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.leadership.Leadership;
@@ -74,7 +75,7 @@ public final class FailoverEndpoints {
               ClusterInfo cluster = metadata.getState().cluster();
               return !cluster.getCatalog().getHasLimitedScope()
                   || Leadership.isLeader(cluster)
-                  || !cluster.getCatalog().getRestoredLeader().isEmpty()
+                  || !AbandonedTails.getRestoredLeader(cluster).isEmpty()
                   || metadata.getCatalogFreshAtNanos() >= request.receivedNanos();
             },
             CatalogBarrier.TIMEOUT,
