@@ -65,7 +65,7 @@ final class PrimaryRequest {
 
   /** Returns the executor of small requests, whose groups share a log frame and its messages. */
   static GroupingExecutor createGroups(ShardContext context) {
-    return new GroupingExecutor(context.workers, MAX_GROUP_WAIT, context.loop::wakeUp);
+    return new GroupingExecutor(context.workers, MAX_GROUP_WAIT, context.loop::runEnqueuedInline);
   }
 
   /** Throws a 429 if {@code queue} is too long. Only a small request joins {@code groups}. */

@@ -117,7 +117,7 @@ final class PrimaryWrites {
             context.metadata.getRequestLeases());
     this.retryDetector = new RetryDetector(view, epoch, copy.retriedRequests);
     // Runs after the copy has published this object.
-    context.loop.enqueue(() -> context.activationWaiters.onActivated(copy.getShardId()));
+    context.loop.execute(() -> context.activationWaiters.onActivated(copy.getShardId()));
   }
 
   /** Runs on a worker. The caller wakes the protocol loop afterwards. */
