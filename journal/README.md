@@ -95,6 +95,7 @@ The [manual](../README.md#manual) describes today's.
 | [cold-hot-segments](cold-hot-segments.md) | Unsealed files beyond the page cache |
 | [cold-reads](cold-reads.md) | Reads that miss the page cache |
 | [object-store](object-store.md) | Commits and garbage collection in the store |
+| [transfer-pacing](transfer-pacing.md) | Keeping uploads and downloads from delaying replication |
 | [undelete-and-restores](undelete-and-restores.md) | Undoing a deletion |
 | [snapshot-repositories](snapshot-repositories.md) | Backups without a stop |
 

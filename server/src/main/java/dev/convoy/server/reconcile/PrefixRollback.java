@@ -51,7 +51,11 @@ public record PrefixRollback(EngineResources resources, Transport transport) {
                 shardId,
                 index,
                 directory,
-                replacement -> store.upload(shardId, request.term(), replacement).join());
+                replacement ->
+                    store
+                        .getPacer()
+                        .suspendDuring(store.upload(shardId, request.term(), replacement))
+                        .join());
           } finally {
             IOUtils.rm(directory);
           }

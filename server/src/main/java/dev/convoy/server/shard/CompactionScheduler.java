@@ -85,6 +85,10 @@ final class CompactionScheduler implements AutoCloseable {
    * Completes once {@code copy} has done what it can towards a compaction up to {@code forcedEnd}.
    */
   CompletableFuture<?> compactNow(HostedCopy copy, long forcedEnd) {
+    return store.getPacer().suspendDuring(runForcedSteps(copy, forcedEnd));
+  }
+
+  private CompletableFuture<?> runForcedSteps(HostedCopy copy, long forcedEnd) {
     return CompletableFuture.runAsync(
         () -> {
           try {

@@ -39,8 +39,12 @@ final class NodeLog implements LogRetention.Host {
 
   void writeFrame(byte[] frame, long ticket, boolean syncsPosition) {
     context.memory.addQueuedBytes(frame.length);
-    pendingFrames.add(new PendingFrame(ticket, frame.length, System.nanoTime()));
+    long nowNanos = System.nanoTime();
+    pendingFrames.add(new PendingFrame(ticket, frame.length, nowNanos));
     log.append(frame, ticket, syncsPosition);
+    if (context.commitStore != null) {
+      context.commitStore.getPacer().recordLogWrite(frame.length, nowNanos);
+    }
     frameCount++;
   }
 

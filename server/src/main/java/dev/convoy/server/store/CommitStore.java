@@ -101,6 +101,12 @@ public interface CommitStore {
   /** Runs {@code task} in the background, while no download of the shard writes a file. */
   void runBetweenDownloads(ShardId shardId, Runnable task);
 
+  /**
+   * Returns the limit on this node's transfers. Every operation suspends it, except the uploads and
+   * the downloads of sealed files of a stream's generations.
+   */
+  TransferPacer getPacer();
+
   /** Returns this node's running and recently completed downloads and imports. */
   List<RecoveryProgress> listRecoveries();
 }

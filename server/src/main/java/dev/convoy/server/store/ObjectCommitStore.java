@@ -11,6 +11,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CommitManifest;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
@@ -78,6 +79,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final CommitRepository localRepository;
   private final CommitUploader uploader;
   private final CommitDownloader downloader;
+  private final CommitDownloader sealedFileDownloader;
+  private final TransferPacer pacer = new TransferPacer();
   private final CommitCopier copier;
   private final TransferPool copyPool;
   private final DenialBackoff denials = new DenialBackoff(System::nanoTime);
@@ -137,13 +140,14 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     localRepository = getRepository(control.getLocalCluster());
     uploader =
         new CommitUploader(nodeName, createPool(executors, "store-upload", MAX_CONCURRENT_UPLOADS));
-    downloader =
+    TransferPool downloadPool = createPool(executors, "store-download", MAX_CONCURRENT_DOWNLOADS);
+    downloader = new CommitDownloader(localRepository, downloadPool, downloadSpace);
+    ExecutorService backgroundThreads = executors.createCachedPool("store-copy");
+    sealedFileDownloader =
         new CommitDownloader(
-            localRepository,
-            createPool(executors, "store-download", MAX_CONCURRENT_DOWNLOADS),
-            downloadSpace);
+            localRepository, downloadPool.withExecutor(backgroundThreads), downloadSpace);
     // Snapshots and restores share the memory of imports, but run at background priority.
-    copyPool = importPool.withExecutor(executors.createCachedPool("store-copy"));
+    copyPool = importPool.withExecutor(backgroundThreads);
     copier = new CommitCopier(copyPool);
     collector = new GarbageCollector(control, localRepository);
     positionMarker = new PositionMarker(nodeName, control, localRepository.getStore());
@@ -153,7 +157,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   @Override
   public CompletableFuture<StoredCommit> upload(ShardId shardId, long term, ShardIndex index) {
     var request = new UploadRequest(index.getFlushedEnd(), positionMarker.getAdvanceCount());
-    return startOperation(
+    return startRoutineOperation(
+        shardId,
         () -> {
           try (var _ = commitLocks.lock(shardId)) {
             uploadPermits.acquire();
@@ -468,7 +473,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             // A pin costs two state versions, and only the next compaction deletes sealed files.
             if (isSealedOnly && commit.getHistoryStart() > 0) {
               try {
-                downloader.download(commit, filter, directory, recovery);
+                sealedFileDownloader.download(commit, filter, directory, recovery);
                 return commit;
               } catch (DamagedObjectException _) {
                 // Only the objects of a pinned commit must exist.
@@ -483,7 +488,9 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             return commit;
           }
         };
-    return startOperation(() -> recoveries.runRecovery(recovery, downloadPermits, 0, attempt));
+    Callable<StoredCommit> download =
+        () -> recoveries.runRecovery(recovery, downloadPermits, 0, attempt);
+    return isSealedOnly ? startRoutineOperation(shardId, download) : startOperation(download);
   }
 
   @Override
@@ -513,6 +520,11 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   @Override
   public List<RecoveryProgress> listRecoveries() {
     return recoveries.listRecoveries();
+  }
+
+  @Override
+  public TransferPacer getPacer() {
+    return pacer;
   }
 
   boolean isDownloading(ShardId shardId) {
@@ -671,7 +683,19 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     return repository;
   }
 
+  /** Only a generation is paced: the writes of another index wait if its compactions lag. */
+  private <T> CompletableFuture<T> startRoutineOperation(ShardId shardId, Callable<T> operation) {
+    IndexInfo index = control.getState().findIndex(shardId.indexUuid());
+    return index == null || index.getStream().isEmpty()
+        ? startOperation(operation)
+        : submitOperation(operation);
+  }
+
   private <T> CompletableFuture<T> startOperation(Callable<T> operation) {
+    return pacer.suspendDuring(submitOperation(operation));
+  }
+
+  private <T> CompletableFuture<T> submitOperation(Callable<T> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     try {
       Future<?> task =

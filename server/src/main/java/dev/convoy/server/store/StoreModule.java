@@ -81,6 +81,8 @@ public final class StoreModule implements Closeable {
       commitStores.put(config.clusterName(), ownedStore);
       commitStore =
           new ObjectCommitStore(nodeName, control, commitStores, downloadSpace, budgets, executors);
+      Objects.requireNonNull(clients.get(config.clusterName()))
+          .setPacer(commitStore.getPacer()::waitAfterTransfer);
     }
   }
 

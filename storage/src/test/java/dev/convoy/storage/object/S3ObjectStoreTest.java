@@ -11,11 +11,13 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +53,36 @@ class S3ObjectStoreTest {
 
     assertThatThrownBy(() -> store.getObject("key", 100))
         .isExactlyInstanceOf(expectsAccessDenied ? AccessDeniedException.class : IOException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"131071,0", "1048577,8"})
+  void pacerGetsEachPartOfABodyOnce(int byteCount, int expectedPartCount) throws IOException {
+    byte[] content = new byte[byteCount];
+    new Random(1).nextBytes(content);
+    var storedContent = new AtomicReference<byte[]>();
+    server.createContext(
+        "/bucket",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            storedContent.set(exchange.getRequestBody().readAllBytes());
+            exchange.sendResponseHeaders(200, -1);
+          } else {
+            exchange.sendResponseHeaders(200, storedContent.get().length);
+            exchange.getResponseBody().write(storedContent.get());
+          }
+          exchange.close();
+        });
+    List<Integer> partSizes = new ArrayList<>();
+    store.setPacer(partSizes::add);
+
+    store.putObject("key", content);
+    assertThat(partSizes).hasSize(expectedPartCount);
+
+    assertThat(store.getObject("key", byteCount)).isEqualTo(content);
+    assertThat(partSizes)
+        .hasSize(2 * expectedPartCount)
+        .allMatch(size -> size == PacedHttpClient.PART_BYTES);
   }
 
   @Test
