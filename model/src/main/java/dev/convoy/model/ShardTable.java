@@ -2,18 +2,20 @@ package dev.convoy.model;
 
 import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.freeze.IndexTable;
+import dev.convoy.model.freeze.OutlineCounter;
 import dev.convoy.model.freeze.ShardSlot;
 import dev.convoy.model.freeze.SlotMap;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -57,16 +59,25 @@ public final class ShardTable {
 
   /** Returns the placements whose outlines match, by id. It visits none unless one matches. */
   public List<ShardPlacement> selectByOutline(Predicate<ShardPlacement> predicate) {
-    List<ShardPlacement> selected = new ArrayList<>();
-    if (outlineCounts.keySet().stream().anyMatch(predicate)) {
-      slots.forEach(
-          (shardId, slot) -> {
-            if (predicate.test(slot.getOutline())) {
-              selected.add(readPlacement(shardId, slot, false));
-            }
-          });
-    }
-    return selected;
+    return selectSlots(predicate)
+        .map(entry -> readPlacement(entry.getKey(), entry.getValue(), false))
+        .toList();
+  }
+
+  /** As {@link #selectByOutline}, but decodes no placement. */
+  public Stream<Map.Entry<ShardId, ShardPlacement>> selectOutlines(
+      Predicate<ShardPlacement> predicate) {
+    return selectSlots(predicate)
+        .map(entry -> Map.entry(entry.getKey(), entry.getValue().getOutline()));
+  }
+
+  private Stream<Map.Entry<ShardId, ShardSlot>> selectSlots(Predicate<ShardPlacement> predicate) {
+    Set<ShardPlacement> matching =
+        outlineCounts.keySet().stream().filter(predicate).collect(Collectors.toSet());
+    return matching.isEmpty()
+        ? Stream.empty()
+        : slots.entrySet().stream()
+            .filter(entry -> matching.contains(entry.getValue().getOutline()));
   }
 
   /** Applies removals, then insertions. {@code indices} includes {@code delta}. */
@@ -112,26 +123,23 @@ public final class ShardTable {
 
   private final class Update {
     PSortedMap<ShardId, ShardSlot> newSlots = slots;
-    private final Map<ShardPlacement, Integer> countChanges = new HashMap<>();
+    private final OutlineCounter<ShardPlacement> counter = new OutlineCounter<>();
 
     void putSlot(ShardId shardId, @Nullable ShardSlot slot) {
       ShardSlot previous = newSlots.get(shardId);
       if (previous != null) {
-        countChanges.merge(previous.getOutline(), -1, Integer::sum);
+        counter.addCount(previous.getOutline(), -1);
       }
       if (slot != null) {
-        countChanges.merge(slot.getOutline(), 1, Integer::sum);
+        counter.addCount(slot.getOutline(), 1);
       }
       newSlots = slot == null ? newSlots.minus(shardId) : newSlots.plus(shardId, slot);
     }
 
     ShardTable buildTable() {
-      PMap<ShardPlacement, Integer> counts = outlineCounts;
-      for (Map.Entry<ShardPlacement, Integer> change : countChanges.entrySet()) {
-        int count = counts.getOrDefault(change.getKey(), 0) + change.getValue();
-        counts = count == 0 ? counts.minus(change.getKey()) : counts.plus(change.getKey(), count);
-      }
-      return countChanges.isEmpty() ? ShardTable.this : new ShardTable(newSlots, counts);
+      return counter.isEmpty()
+          ? ShardTable.this
+          : new ShardTable(newSlots, counter.applyChanges(outlineCounts));
     }
   }
 }

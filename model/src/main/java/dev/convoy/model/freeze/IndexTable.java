@@ -2,13 +2,17 @@ package dev.convoy.model.freeze;
 
 import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -16,21 +20,28 @@ import org.pcollections.TreePMap;
 public final class IndexTable {
   public static final IndexTable EMPTY =
       new IndexTable(
-          TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), FollowInfo.getDefaultInstance());
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          HashTreePMap.empty(),
+          FollowInfo.getDefaultInstance());
 
   private final SlotMap<Long, IndexSlot, IndexInfo> byUuid;
   private final SlotMap<String, IndexSlot, IndexInfo> byName;
   private final PSortedMap<Long, IndexInfo> unfrozen;
+  private final PMap<IndexInfo, Integer> frozenOutlineCounts;
   private final FollowInfo role;
 
   private IndexTable(
       PSortedMap<Long, IndexSlot> slotsByUuid,
       PSortedMap<String, IndexSlot> slotsByName,
       PSortedMap<Long, IndexInfo> unfrozen,
+      PMap<IndexInfo, Integer> frozenOutlineCounts,
       FollowInfo role) {
     byUuid = new SlotMap<>(slotsByUuid, (_, slot, isCached) -> slot.getIndex(role, isCached));
     byName = new SlotMap<>(slotsByName, (_, slot, isCached) -> slot.getIndex(role, isCached));
     this.unfrozen = unfrozen;
+    this.frozenOutlineCounts = frozenOutlineCounts;
     this.role = role;
   }
 
@@ -60,8 +71,21 @@ public final class IndexTable {
     return slot == null ? null : slot.outline;
   }
 
-  /** Returns the visible indices whose {@link #findOutline outlines} match, by name. */
+  /** Returns the distinct outlines of the frozen indices. The order differs between processes. */
+  public Set<IndexInfo> getFrozenOutlines() {
+    return frozenOutlineCounts.keySet();
+  }
+
+  /**
+   * Returns the visible indices whose {@link #findOutline outlines} match, by name. It visits no
+   * frozen index unless one matches.
+   */
   public Stream<IndexInfo> selectByOutline(Predicate<IndexInfo> predicate) {
+    if (getFrozenOutlines().stream().filter(IndexTable::isVisible).noneMatch(predicate)) {
+      return unfrozen.values().stream()
+          .filter(index -> isVisible(index) && predicate.test(index))
+          .sorted(Comparator.comparing(IndexInfo::getName));
+    }
     var results = new IdentityHashMap<IndexInfo, Boolean>();
     return byName.slots.values().stream()
         .filter(slot -> results.computeIfAbsent(slot.outline, predicate::test))
@@ -85,11 +109,13 @@ public final class IndexTable {
     PSortedMap<Long, IndexSlot> slotsByUuid = byUuid.slots;
     PSortedMap<String, IndexSlot> slotsByName = byName.slots;
     PSortedMap<Long, IndexInfo> newUnfrozen = unfrozen;
+    var counter = new OutlineCounter<IndexInfo>();
     for (Long uuid : removedUuids) {
       IndexSlot removed = byUuid.slots.get(uuid);
       if (removed != null && isVisible(removed.outline)) {
         slotsByName = slotsByName.minus(removed.name);
       }
+      countIfFrozen(counter, slotsByUuid.get(uuid), -1);
       slotsByUuid = slotsByUuid.minus(uuid);
       newUnfrozen = newUnfrozen.minus(uuid);
     }
@@ -105,13 +131,23 @@ public final class IndexTable {
     for (IndexInfo index : indices) {
       Long uuid = index.getUuid();
       var slot = new IndexSlot(index);
+      countIfFrozen(counter, slotsByUuid.get(uuid), -1);
+      countIfFrozen(counter, slot, 1);
       slotsByUuid = slotsByUuid.plus(uuid, slot);
       newUnfrozen = slot.freezeId == 0 ? newUnfrozen.plus(uuid, index) : newUnfrozen.minus(uuid);
       if (isVisible(index)) {
         slotsByName = slotsByName.plus(index.getName(), slot);
       }
     }
-    return new IndexTable(slotsByUuid, slotsByName, newUnfrozen, newRole);
+    return new IndexTable(
+        slotsByUuid, slotsByName, newUnfrozen, counter.applyChanges(frozenOutlineCounts), newRole);
+  }
+
+  private static void countIfFrozen(
+      OutlineCounter<IndexInfo> counter, @Nullable IndexSlot slot, int countChange) {
+    if (slot != null && slot.freezeId != 0) {
+      counter.addCount(slot.outline, countChange);
+    }
   }
 
   @Override

@@ -45,6 +45,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,9 +56,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -81,7 +85,7 @@ class HistoryScaleBenchmark {
   @ParameterizedTest
   @CsvSource({"168,false", "168,true", "750,true"})
   void measureHistory(int generationCount, boolean freezes) throws IOException {
-    REGIONS.forEach(name -> regions.put(name, new Region(name)));
+    REGIONS.forEach(name -> regions.put(name, new Region(name, NODE_COUNT)));
     Region home = regions.get("home");
     createHistory(home, generationCount, freezes);
     regions.values().stream().skip(1).forEach(region -> region.follow(home));
@@ -124,6 +128,82 @@ class HistoryScaleBenchmark {
           .forEach(
               region -> assertThat(region.state.streams()).isEqualTo(successor.state.streams()));
     }
+  }
+
+  /** A third of 198 nodes dies and returns, four per tick. Handovers succeed at once. */
+  @Test
+  void measureZoneOutage() throws IOException {
+    REGIONS.forEach(name -> regions.put(name, new Region(name, 198)));
+    Region home = regions.get("home");
+    createHistory(home, 168, true);
+    freezeGenerations(home);
+    for (int run = 0; run < 3; run++) {
+      String zone = "zone-" + run;
+      List<List<NodeInfo>> groups =
+          home.state.nodes().values().stream()
+              .filter(node -> node.getZone().equals(zone))
+              .gather(Gatherers.windowFixed(4))
+              .toList();
+      measureTicks(home, "an idle minute", 600, _ -> {});
+      measureTicks(
+          home,
+          "a zone's loss",
+          170,
+          tick -> {
+            if (tick == 0) {
+              groups.stream()
+                  .flatMap(List::stream)
+                  .forEach(node -> home.controller.setNodeAlive(node.getName(), false, nowMillis));
+            }
+          });
+      measureTicks(
+          home,
+          "its return",
+          groups.size(),
+          tick ->
+              groups
+                  .get(tick)
+                  .forEach(
+                      node ->
+                          home.controller.execute(
+                              Command.newBuilder()
+                                  .setRegisterNode(
+                                      RegisterNode.newBuilder()
+                                          .setNode(node)
+                                          .setPreviousSessionId(node.getSessionId()))
+                                  .build(),
+                              nowMillis)));
+      measureTicks(home, "the next five minutes", 3_000, _ -> {});
+    }
+  }
+
+  /** Runs {@code change} and a tick in each batch. The first batch has the elections of a loss. */
+  private void measureTicks(Region region, String event, int tickCount, IntConsumer change) {
+    var batchMillis = new ArrayList<Double>();
+    long startVersion = region.state.version();
+    long deltaBytes = 0;
+    for (int tick = 0; tick < tickCount; tick++) {
+      int number = tick;
+      nowMillis += 100;
+      region.controller.advanceTime(TimeUnit.MILLISECONDS.toNanos(nowMillis));
+      region.resetCounters();
+      region.run(
+          () -> {
+            change.accept(number);
+            region.controller.tick(nowMillis);
+          });
+      batchMillis.add(region.cpuNanos / 1e6);
+      deltaBytes += region.deltaBytes;
+      region.completeHandovers();
+    }
+    System.out.printf(
+        "MEASURED %s: first batch %.0f ms, longest %.0f ms, all %.0f ms; %d versions, %d kB%n",
+        event,
+        batchMillis.getFirst(),
+        Collections.max(batchMillis),
+        batchMillis.stream().mapToDouble(millis -> millis).sum(),
+        region.state.version() - startVersion,
+        deltaBytes / 1_000);
   }
 
   /** Gives each generation what a sealed one has: time ranges, a stored commit and two leases. */
@@ -311,7 +391,7 @@ class HistoryScaleBenchmark {
     private final List<Runnable> afterCommit = new ArrayList<>();
     private CatalogPoller poller = new CatalogPoller(this);
 
-    Region(String name) {
+    Region(String name, int nodeCount) {
       this.name = name;
       controller = createController();
       update(transaction -> Incarnations.beginAbove(transaction, 0));
@@ -320,7 +400,7 @@ class HistoryScaleBenchmark {
       REGIONS.forEach(
           remote -> settings.putUpdated("cluster.remote." + remote + ".seeds", remote + ":9300"));
       execute(Command.newBuilder().setUpdateClusterSettings(settings));
-      for (int node = 0; node < NODE_COUNT; node++) {
+      for (int node = 0; node < nodeCount; node++) {
         execute(
             Command.newBuilder()
                 .setRegisterNode(
@@ -362,6 +442,19 @@ class HistoryScaleBenchmark {
 
     void confirmLogs() {
       reportShards(shard -> Stream.of(ShardReport.newBuilder().setFrozenLog(LOG)));
+    }
+
+    void completeHandovers() {
+      ShardReports.Builder reports = ShardReports.newBuilder();
+      for (ShardPlacement shard :
+          state.shardTable().selectByOutline(shard -> !shard.getPreferredPrimary().isEmpty())) {
+        reports
+            .addReportsBuilder()
+            .setKey(shard.getKey())
+            .setTerm(shard.getTerm())
+            .setNominatePrimary(shard.getPreferredPrimary());
+      }
+      execute(Command.newBuilder().setReportShards(reports));
     }
 
     void tick() {

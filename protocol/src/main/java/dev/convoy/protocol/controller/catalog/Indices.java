@@ -272,9 +272,7 @@ public final class Indices {
   public static void replace(Transaction transaction, IndexInfo current, IndexInfo updated) {
     transaction.putIndex(updated);
     if (!current.getSettingsMap().equals(updated.getSettingsMap())) {
-      transaction
-          .listShards(updated)
-          .forEach(shard -> transaction.getRepairQueue().add(shard.getKey()));
+      transaction.listShards(updated).forEach(shard -> transaction.queueRepair(shard.getKey()));
     }
   }
 

@@ -334,30 +334,33 @@ public final class ImpairmentDetector {
     if (history.roundsWithoutProgress > HANDOVER_ROUNDS
         || (symptom == Impairment.THROTTLED
             && transaction.getCounts().getPrimaryCount(node.getName()) > 0)) {
-      history.roundsWithoutProgress = 0;
-      replacePrimaries(transaction, node.getName());
+      boolean isFinished = replacePrimaries(transaction, node.getName());
+      history.roundsWithoutProgress = isFinished ? 0 : history.roundsWithoutProgress;
     }
   }
 
-  /** Starts an election, as for a dead node, wherever a majority can hold it without the node. */
-  private static void replacePrimaries(Transaction transaction, String name) {
+  /**
+   * Starts an election, as for a dead node, wherever a majority can hold it without the node.
+   * Returns false if frozen shards remain, of which one call takes a limited number.
+   */
+  private static boolean replacePrimaries(Transaction transaction, String name) {
     Topology topology = transaction.getTopology();
+    ClusterState state = transaction.getState();
+    int frozenCount = 0;
     for (ShardPlacement shard :
-        transaction
-            .getState()
-            .shardTable()
-            .selectByOutline(outline -> outline.getPrimary().equals(name))) {
-      if (shard.getRepairTerm() == 0) {
-        List<String> candidates =
-            shard.getVotersList().stream().filter(topology::isUsable).toList();
-        if (candidates.size() > shard.getVotersCount() / 2) {
-          String successor = Allocator.selectSuccessor(transaction, shard, candidates);
-          PlacementLog.recordElection(
-              transaction, shard, successor, PlacementLog.describeUnusableNode(transaction, name));
-          transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), successor));
-        }
+        state.shardTable().selectByOutline(outline -> outline.getPrimary().equals(name))) {
+      List<String> candidates = shard.getVotersList().stream().filter(topology::isUsable).toList();
+      if (shard.getRepairTerm() == 0
+          && candidates.size() > shard.getVotersCount() / 2
+          && (!state.indexTable().isFrozen(shard.getKey().getIndexUuid())
+              || ++frozenCount <= ShardReconciler.MAX_SHARDS_PER_TICK)) {
+        String successor = Allocator.selectSuccessor(transaction, shard, candidates);
+        PlacementLog.recordElection(
+            transaction, shard, successor, PlacementLog.describeUnusableNode(transaction, name));
+        transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), successor));
       }
     }
+    return frozenCount <= ShardReconciler.MAX_SHARDS_PER_TICK;
   }
 
   /** A disputed address stays suspected, because the handovers end the traffic that revealed it. */

@@ -14,12 +14,12 @@ import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.MetadataRollbacks;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Transaction;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /** Registration, liveness, drain and removal of nodes. */
 public final class Nodes {
@@ -131,7 +131,10 @@ public final class Nodes {
               .setRevivalCount(node.getRevivalCount() + (alive ? 1 : 0))
               .setDeadSinceMillis(alive ? 0 : transaction.getRunningMillis())
               .build());
-      replacePrimaries(transaction, "", false);
+      replacePrimaries(transaction, "", true);
+      if (!alive) {
+        transaction.getRepairQueue().delayFrozenShards();
+      }
     }
   }
 
@@ -198,41 +201,56 @@ public final class Nodes {
    * Starts a term on every shard whose primary is {@code restartedNode}, or is dead while another
    * voter lives. A restarted node may have lost its log's tail, so other voters are preferred.
    *
+   * <p>A frozen shard with a dead primary is left to {@link ShardReconciler}, because tens of
+   * thousands in this change would delay the elections of the written shards.
+   *
    * @param keepsFrozenTerms whether that node continues its terms of frozen shards. It can lead one
    *     only with the recorded log, and can append to none, so it cannot contradict its last boot.
    */
   private static void replacePrimaries(
       Transaction transaction, String restartedNode, boolean keepsFrozenTerms) {
-    Topology topology = transaction.getTopology();
-    Predicate<ShardPlacement> hasRestarted = shard -> shard.getPrimary().equals(restartedNode);
-    for (ShardPlacement shard :
-        transaction
-            .getState()
-            .shardTable()
-            .selectByOutline(hasRestarted.or(shard -> !topology.isAlive(shard.getPrimary())))) {
-      boolean restarted = hasRestarted.test(shard);
-      if (restarted
-          && keepsFrozenTerms
-          && transaction.getState().indexTable().isFrozen(shard.getKey().getIndexUuid())) {
-        continue;
-      }
-      List<String> candidates =
-          shard.getVotersList().stream()
-              .filter(node -> topology.isAlive(node) && !node.equals(shard.getPrimary()))
-              .toList();
-      if (restarted || !candidates.isEmpty()) {
-        String primary =
-            candidates.isEmpty()
-                ? restartedNode
-                : Allocator.selectSuccessor(transaction, shard, candidates);
-        PlacementLog.recordElection(
-            transaction,
-            shard,
-            primary,
-            restarted ? "the primary has restarted" : "the primary is unreachable");
-        transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), primary));
+    ClusterState state = transaction.getState();
+    List<ShardPlacement> shards = new ArrayList<>(state.listUnfrozenShards());
+    if (!keepsFrozenTerms) {
+      // Only the outlines of frozen generations lack a key.
+      shards.addAll(
+          state
+              .shardTable()
+              .selectByOutline(
+                  shard -> !shard.hasKey() && shard.getPrimary().equals(restartedNode)));
+    }
+    for (ShardPlacement shard : shards) {
+      if (shard.getPrimary().equals(restartedNode)) {
+        transaction.putShard(startElection(transaction, shard, "the primary has restarted"));
+      } else if (!transaction.getTopology().isAlive(shard.getPrimary())) {
+        transaction.putShard(replaceDeadPrimary(transaction, shard));
       }
     }
+  }
+
+  /** Returns {@code shard}, in a new term if its primary is dead while another voter lives. */
+  static ShardPlacement.Builder replaceDeadPrimary(Transaction transaction, ShardPlacement shard) {
+    Topology topology = transaction.getTopology();
+    return !topology.isAlive(shard.getPrimary())
+            && shard.getVotersList().stream().anyMatch(topology::isAlive)
+        ? startElection(transaction, shard, "the primary is unreachable")
+        : shard.toBuilder();
+  }
+
+  /** The primary keeps its role only if no other voter lives. */
+  private static ShardPlacement.Builder startElection(
+      Transaction transaction, ShardPlacement shard, String reason) {
+    List<String> candidates =
+        shard.getVotersList().stream()
+            .filter(
+                node -> transaction.getTopology().isAlive(node) && !node.equals(shard.getPrimary()))
+            .toList();
+    String primary =
+        candidates.isEmpty()
+            ? shard.getPrimary()
+            : Allocator.selectSuccessor(transaction, shard, candidates);
+    PlacementLog.recordElection(transaction, shard, primary, reason);
+    return ShardReconciler.startTerm(shard.toBuilder(), primary);
   }
 
   /** Returns the node, or fails with 404. */

@@ -129,6 +129,9 @@ public final class Rebalancer {
     return shardIds
         .map(shardId -> Map.entry(computeMoveRank(state, shardId), shardId))
         .sorted(Map.Entry.comparingByKey())
+        // The iterator of a sorted stream would decode every placement before it returns one.
+        .toList()
+        .stream()
         .map(entry -> requireNonNull(state.shards().get(entry.getValue())));
   }
 
@@ -265,6 +268,10 @@ public final class Rebalancer {
   /** A new Raft leader has no samples, and would take shards that hold data for empty. */
   private static boolean areSizesKnown(Transaction transaction) {
     Map<ShardId, ShardPlacement> shards = transaction.getState().shardTable().getOutlines();
+    double maxUnmeasuredCount = MAX_UNMEASURED_FRACTION * shards.size();
+    if (shards.size() - transaction.getSamples().getSampleCount() <= maxUnmeasuredCount) {
+      return true;
+    }
     long unmeasuredCount =
         shards.entrySet().stream()
             .filter(shard -> !transaction.getSamples().getSample(shard.getKey().toKey()).hasKey())
@@ -274,7 +281,7 @@ public final class Rebalancer {
                         || transaction.getIndex(shard.getKey().indexUuid()).getExpectedWriteRate()
                             > 0)
             .count();
-    return (double) unmeasuredCount <= MAX_UNMEASURED_FRACTION * shards.size();
+    return (double) unmeasuredCount <= maxUnmeasuredCount;
   }
 
   /** What one node may still give to {@code target} in this round. */

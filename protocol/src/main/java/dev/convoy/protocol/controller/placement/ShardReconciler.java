@@ -14,8 +14,11 @@ import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Moves a shard's placement one step towards the desired one. A replacement joins as a learner,
@@ -23,7 +26,7 @@ import java.util.function.Predicate;
  * placement, so a new controller continues where the last one stopped.
  */
 public final class ShardReconciler {
-  private static final int MAX_SHARDS_PER_TICK = 500;
+  static final int MAX_SHARDS_PER_TICK = 500;
 
   /** Thousands of elections at once delay all writes, and these shards take almost none. */
   static final int MAX_ROLLED_OVER_HANDOVERS_PER_TICK = 25;
@@ -33,18 +36,7 @@ public final class ShardReconciler {
   public static void reconcilePending(Transaction transaction) {
     RepairQueue queue = transaction.getRepairQueue();
     if (queue.takeScanRequest()) {
-      ClusterState state = transaction.getState();
-      state
-          .shardTable()
-          .getOutlines()
-          .forEach(
-              (shardId, shard) -> {
-                IndexInfo index =
-                    requireNonNull(state.indexTable().findOutline(shardId.indexUuid()));
-                if (!isSettled(transaction.getTopology(), index, shard)) {
-                  queue.add(shardId.toKey());
-                }
-              });
+      queueUnsettledShards(transaction);
     }
     int handoverCount = 0;
     for (ShardId shardId : queue.takeShards(MAX_SHARDS_PER_TICK)) {
@@ -54,11 +46,43 @@ public final class ShardReconciler {
       }
       if (needsRolledOverHandover(transaction, shard)
           && ++handoverCount > MAX_ROLLED_OVER_HANDOVERS_PER_TICK) {
-        queue.add(shard.getKey());
+        transaction.queueRepair(shard.getKey());
       } else {
-        reconcile(transaction, shard.toBuilder());
+        reconcile(transaction, Nodes.replaceDeadPrimary(transaction, shard));
       }
     }
+  }
+
+  /** Visits no frozen shard unless the outlines show that one may be unsettled. */
+  private static void queueUnsettledShards(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    Topology topology = transaction.getTopology();
+    // These are all that isSettled reads of a rolled-over index.
+    Map<List<Integer>, IndexInfo> frozenIndicesByCounts = new HashMap<>();
+    for (IndexInfo index : state.indexTable().getFrozenOutlines()) {
+      frozenIndicesByCounts.put(
+          List.of(topology.getDesiredVoterCount(index), IndexSettings.getSearchReplicaCount(index)),
+          index);
+    }
+    // Only the outlines of frozen generations lack a key.
+    Stream.concat(
+            state.listUnfrozenShards().stream()
+                .map(shard -> Map.entry(ShardId.fromKey(shard.getKey()), shard)),
+            state
+                .shardTable()
+                .selectOutlines(
+                    shard ->
+                        !shard.hasKey()
+                            && frozenIndicesByCounts.values().stream()
+                                .anyMatch(index -> !isSettled(topology, index, shard))))
+        .forEach(
+            shard -> {
+              IndexInfo index =
+                  requireNonNull(state.indexTable().findOutline(shard.getKey().indexUuid()));
+              if (!isSettled(topology, index, shard.getValue())) {
+                transaction.getRepairQueue().addShard(state, shard.getKey());
+              }
+            });
   }
 
   private static boolean needsRolledOverHandover(Transaction transaction, ShardPlacement shard) {
@@ -200,7 +224,7 @@ public final class ShardReconciler {
     if (learner != null && hasCapacity.test(learner)) {
       shard.addLearners(learner);
     } else if (Allocator.selectVoter(transaction, staying, voterCount, isEligible) != null) {
-      transaction.getRepairQueue().add(shard.getKey());
+      transaction.queueRepair(shard.getKey());
     }
   }
 

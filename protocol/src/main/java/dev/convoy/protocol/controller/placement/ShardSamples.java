@@ -98,6 +98,11 @@ public final class ShardSamples {
     countsByIndexUuid.forEach((uuid, count) -> searchesByIndex.merge(uuid, count, Long::sum));
   }
 
+  /** Returns the number of shards that have a sample. */
+  int getSampleCount() {
+    return latestSamples.size();
+  }
+
   public void remove(ShardId shardId) {
     latestSamples.remove(shardId);
     staleShards.remove(shardId);

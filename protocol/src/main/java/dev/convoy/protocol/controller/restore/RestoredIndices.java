@@ -57,9 +57,7 @@ public final class RestoredIndices {
         transaction.putIndex(index);
         ShardReconciler.startTerms(transaction, index);
         // The voters are the source's, which may have been in the middle of a replacement.
-        transaction
-            .listShards(index)
-            .forEach(shard -> transaction.getRepairQueue().add(shard.getKey()));
+        transaction.listShards(index).forEach(shard -> transaction.queueRepair(shard.getKey()));
       } else {
         Indices.add(transaction, index, previous);
       }

@@ -13,6 +13,7 @@ import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.StreamInfo;
@@ -300,7 +301,13 @@ public final class Transaction {
     if (!index.equals(current)) {
       applyStep(MetadataDelta.newBuilder().addIndices(index));
       updatePendingCount(current, index);
+      repairQueue.trackIndex(index);
     }
+  }
+
+  /** Has the shard's placement reconciled at a later tick. */
+  public void queueRepair(ShardKey key) {
+    repairQueue.addShard(state, ShardId.fromKey(key));
   }
 
   /** Removes {@code index} with its shards and merged indices. The caller updates its stream. */
