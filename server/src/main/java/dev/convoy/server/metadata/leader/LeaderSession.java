@@ -42,6 +42,7 @@ public final class LeaderSession implements Closeable {
   private final CatalogLeases catalogLeases;
   private final DeletionBarrier deletionBarrier = new DeletionBarrier();
   private final RolloverPacer rolloverPacer = new RolloverPacer(System.nanoTime());
+  private final StoreCommandPacer storePacer = new StoreCommandPacer(System.nanoTime());
 
   private long lastMaintenanceNanos = System.nanoTime();
 
@@ -120,7 +121,12 @@ public final class LeaderSession implements Closeable {
       return released.thenCompose(this::submitCommand);
     }
     long delayNanos =
-        request.getCommand().hasRollover() ? rolloverPacer.reserveDelayNanos(System.nanoTime()) : 0;
+        request.getCommand().hasRollover()
+            ? rolloverPacer.reserveDelayNanos(System.nanoTime())
+            : storePacer.reserveDelayNanos(
+                request.getCommand().getStore(),
+                context.history().getState().nodes().size(),
+                System.nanoTime());
     return delayNanos == 0
         ? submitCommand(request)
         : new CompletableFuture<CommandRequest>()
