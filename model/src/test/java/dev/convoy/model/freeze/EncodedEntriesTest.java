@@ -10,9 +10,11 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class EncodedEntriesTest {
@@ -78,6 +80,41 @@ class EncodedEntriesTest {
                 .shardTable()
                 .getOutlineCounts())
         .containsOnlyKeys(createOutline("first"));
+  }
+
+  @Test
+  void selectionSkipsTheFrozenIndicesUnlessAnOutlineMatches() {
+    MetadataDelta.Builder delta = MetadataDelta.newBuilder();
+    for (long uuid = 1; uuid <= 1_000; uuid++) {
+      delta
+          .addIndicesBuilder()
+          .setUuid(uuid)
+          .setName("index-" + (2_000 - uuid))
+          .setStream(uuid <= 3 ? "few" : "many")
+          .setFreezeId(uuid <= 2 ? 0 : uuid);
+    }
+    ClusterState state = ClusterState.EMPTY.apply(delta.build());
+    Predicate<IndexInfo> isSelected = index -> index.getStream().equals("few");
+    assertThat(state.indexTable().selectByOutline(isSelected).map(IndexInfo::getUuid))
+        .containsExactly(3L, 2L, 1L);
+
+    IndexTable table =
+        state.apply(MetadataDelta.newBuilder().addRemovedIndices(3).build()).indexTable();
+    assertThat(table.getFrozenOutlines()).extracting(IndexInfo::getStream).containsExactly("many");
+    assertThat(table.selectByOutline(isSelected).map(IndexInfo::getUuid)).containsExactly(2L, 1L);
+
+    long minBytes = Long.MAX_VALUE;
+    for (int run = 0; run < 3; run++) {
+      long startBytes = getAllocatedBytes();
+      table.selectByOutline(isSelected).forEach(_ -> {});
+      minBytes = Math.min(minBytes, getAllocatedBytes() - startBytes);
+    }
+    assertThat(minBytes).isLessThan(8L * table.getByUuid().size());
+  }
+
+  private static long getAllocatedBytes() {
+    return ((com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean())
+        .getCurrentThreadAllocatedBytes();
   }
 
   private static ShardPlacement createOutline(String primary) {

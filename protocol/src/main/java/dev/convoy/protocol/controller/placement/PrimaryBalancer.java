@@ -28,6 +28,10 @@ import java.util.stream.Stream;
  */
 final class PrimaryBalancer {
   private static final int MAX_HANDOVERS_PER_ROUND = 500;
+
+  /** A node's elections run on the thread that replicates its written shards. */
+  static final int MAX_ROLLED_OVER_HANDOVERS_PER_NODE = 100;
+
   private static final long MAX_MOVED_UNSEALED_COUNT = 100_000;
   private static final double TOLERATED_IMBALANCE = 0.1;
 
@@ -132,7 +136,8 @@ final class PrimaryBalancer {
     List<List<ShardPlacement>> sets =
         new ArrayList<>(ReplicaSets.listShardsBySet(transaction).values());
     plainShards.forEach(shard -> sets.add(List.of(shard)));
-    balanceSets(sets.stream(), countSets(sets), topology::isBusyController);
+    balanceSets(
+        sets.stream(), countSets(sets), topology::isBusyController, MAX_HANDOVERS_PER_ROUND);
   }
 
   /**
@@ -163,7 +168,8 @@ final class PrimaryBalancer {
                   shard ->
                       shard.getCommit().getEnd() - shard.getCommit().getHistoryStart()
                           < MAX_MOVED_UNSEALED_COUNT);
-      balanceSets(shards.map(List::of), shardCounts, _ -> false);
+      balanceSets(
+          shards.map(List::of), shardCounts, _ -> false, MAX_ROLLED_OVER_HANDOVERS_PER_NODE);
     }
   }
 
@@ -188,7 +194,9 @@ final class PrimaryBalancer {
   private void balanceSets(
       Stream<List<ShardPlacement>> sets,
       Map<String, Integer> setCounts,
-      Predicate<String> isAvoided) {
+      Predicate<String> isAvoided,
+      int maxMovesPerNode) {
+    Map<String, Integer> moveCounts = new HashMap<>();
     Comparator<String> byPreference =
         Comparator.comparing(isAvoided::test)
             .thenComparingInt(node -> setCounts.getOrDefault(node, 0));
@@ -203,6 +211,8 @@ final class PrimaryBalancer {
               ? isImbalanced(sourceCount, setCounts.getOrDefault(target, 0))
               : isAvoided.test(source);
       if (isBetter
+          && moveCounts.getOrDefault(source, 0) < maxMovesPerNode
+          && moveCounts.getOrDefault(target, 0) < maxMovesPerNode
           && shards.stream()
               .allMatch(
                   shard -> topology.isStable(shard) && shard.getPreferredPrimary().isEmpty())) {
@@ -214,6 +224,8 @@ final class PrimaryBalancer {
                 : "the backup has fewer primaries");
         setCounts.merge(source, -1, Integer::sum);
         setCounts.merge(target, 1, Integer::sum);
+        moveCounts.merge(source, 1, Integer::sum);
+        moveCounts.merge(target, 1, Integer::sum);
       }
     }
   }

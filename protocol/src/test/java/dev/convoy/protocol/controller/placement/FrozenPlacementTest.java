@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.ImpairmentSurvey;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LogEnd;
 import dev.convoy.model.proto.RegisterNode;
@@ -13,7 +14,9 @@ import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.catalog.Freezes;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +93,33 @@ class FrozenPlacementTest {
   }
 
   @Test
+  void returningNodeGetsItsPrimariesBackInSmallRounds() {
+    home.setAlive(NODE, false);
+    home.register(0);
+    home.advance(Duration.ofSeconds(5));
+
+    assertThat(home.getState().shards().values())
+        .filteredOn(shard -> home.getState().indexTable().isFrozen(shard.getKey().getIndexUuid()))
+        .filteredOn(shard -> shard.getPreferredPrimary().equals(NODE))
+        .hasSize(PrimaryBalancer.MAX_ROLLED_OVER_HANDOVERS_PER_NODE);
+  }
+
+  @Test
+  void hungNodeLosesItsWrittenShardsAtOnceAndFrozenOnesInBatches() {
+    var detector = new ImpairmentDetector();
+    int frozenCount = listFrozenPrimaries().size();
+    for (int round = 0; round < 20 && listFrozenPrimaries().size() == frozenCount; round++) {
+      surveyHungNode(detector);
+    }
+    assertThat(home.getState().listUnfrozenShards()).noneMatch(FrozenPlacementTest::isLedByNode);
+    assertThat(listFrozenPrimaries()).hasSize(frozenCount - ShardReconciler.MAX_SHARDS_PER_TICK);
+
+    surveyHungNode(detector);
+    assertThat(listFrozenPrimaries())
+        .hasSize(frozenCount - 2 * ShardReconciler.MAX_SHARDS_PER_TICK);
+  }
+
+  @Test
   void restartOfANodeAllocatesNothingPerFrozenShard() {
     long minBytes = Long.MAX_VALUE;
     for (int run = 0; run < 5; run++) {
@@ -105,6 +135,19 @@ class FrozenPlacementTest {
       minBytes = Math.min(minBytes, getAllocatedBytes() - startBytes);
     }
     assertThat(minBytes).isLessThan(32L * FROZEN_COUNT);
+  }
+
+  private void surveyHungNode(ImpairmentDetector detector) {
+    Map<String, ImpairmentSurvey> surveys = new HashMap<>();
+    for (String name : home.getState().nodes().keySet()) {
+      surveys.put(
+          name,
+          ImpairmentSurvey.newBuilder().setLogWaitMillis(name.equals(NODE) ? 60_000 : 0).build());
+    }
+    home.update(
+        transaction ->
+            detector.finishRound(
+                transaction, detector.createRequest(transaction.getState()), surveys));
   }
 
   private void runTicks(int count) {
