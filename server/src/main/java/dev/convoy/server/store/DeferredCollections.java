@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The inherited frozen shards whose collection waits for the listing of {@link CommitVerifier}. A
- * node can inherit thousands at once, and nearly all have no garbage. Thread-safe.
+ * The inherited shards whose collection waits for the listing of {@link CommitVerifier}. A node can
+ * inherit thousands at once, and nearly all have no garbage. Thread-safe.
  */
 final class DeferredCollections {
   /** Lists the directory of a shard. */

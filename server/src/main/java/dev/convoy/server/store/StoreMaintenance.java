@@ -2,8 +2,10 @@ package dev.convoy.server.store;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
@@ -39,6 +41,9 @@ final class StoreMaintenance implements MetadataService.Listener {
   /** Reveals the restore of an older backup even if nothing was uploaded since. */
   private static final Duration POSITION_INTERVAL = Duration.ofMinutes(1);
 
+  /** A new primary of written shards needs its first seconds of CPU time for their writes. */
+  static final Duration TAKEOVER_DELAY = Duration.ofSeconds(10);
+
   private final StoreControl control;
   private final ObjectCommitStore store;
   private final MonitoredStore localStore;
@@ -52,6 +57,7 @@ final class StoreMaintenance implements MetadataService.Listener {
   private final LongSupplier nanoClock;
   private final List<RetriedTask> tasks;
   private volatile long lastRemovalVersion;
+  private volatile long verificationStartNanos;
   private long nextSweepNanos;
   private long nextRecheckNanos;
   private long nextPositionNanos;
@@ -77,6 +83,7 @@ final class StoreMaintenance implements MetadataService.Listener {
         new CommitVerifier(control, store.getLocalRepository(), store.getDeferredCollections());
     nextSweepNanos = nanoClock.getAsLong();
     nextRecheckNanos = nextSweepNanos;
+    verificationStartNanos = nextSweepNanos - TAKEOVER_DELAY.toNanos();
     nextPositionNanos = nextSweepNanos + POSITION_INTERVAL.toNanos();
     tasks =
         List.of(
@@ -129,11 +136,18 @@ final class StoreMaintenance implements MetadataService.Listener {
   private void collectInheritedShard(ClusterState state, ShardId shardId) {
     ShardPlacement placement = StoreControl.getPlacement(state, shardId);
     // The planner has every inherited shard with a stored commit verified.
-    if (state.indexTable().isFrozen(shardId.indexUuid())
-        && !placement.getCommit().getManifestKey().isEmpty()) {
-      store.getDeferredCollections().addShard(shardId, placement.getTerm());
-    } else {
+    if (placement.getCommit().getManifestKey().isEmpty()) {
       store.scheduleCollection(shardId);
+      return;
+    }
+    store.getDeferredCollections().addShard(shardId, placement.getTerm());
+    IndexInfo index = state.indexTable().findOutline(shardId.indexUuid());
+    long nowNanos = nanoClock.getAsLong();
+    // A series of takeovers leaves the verification at least half of the time.
+    if (index != null
+        && !RunningTime.isRolledOver(index)
+        && nowNanos - verificationStartNanos >= TAKEOVER_DELAY.toNanos()) {
+      verificationStartNanos = nowNanos + TAKEOVER_DELAY.toNanos();
     }
   }
 
@@ -210,7 +224,7 @@ final class StoreMaintenance implements MetadataService.Listener {
 
   /** Until the claim is confirmed, another cluster may still delete objects under the prefix. */
   private void verifyCommits() throws IOException, InterruptedException {
-    if (ownsPrefix.getAsBoolean()) {
+    if (ownsPrefix.getAsBoolean() && nanoClock.getAsLong() - verificationStartNanos >= 0) {
       verifier.addShards(takeUnverifiedShards());
       verifier.verifyNextShards();
     }

@@ -176,6 +176,23 @@ class StoreMaintenanceTest {
   }
 
   @Test
+  void newPrimaryOfAWrittenShardListsNothingInItsFirstSeconds() throws Exception {
+    commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
+    String leftKey = putUnreferencedObject(SHARD);
+    runMaintenance(Duration.ofSeconds(1));
+    applyDelta(
+        MetadataDelta.newBuilder().addIndices(IndexInfo.newBuilder().setUuid(SHARD.indexUuid())));
+    assignPrimary(region.getPlacement().toBuilder().setTerm(2));
+    region.store.listingCount.set(0);
+
+    runMaintenance(StoreMaintenance.TAKEOVER_DELAY.minusSeconds(1));
+    assertThat(region.store.listingCount).hasValue(0);
+
+    runMaintenance(Duration.ofSeconds(3));
+    assertThat(region.store.objects).doesNotContainKey(leftKey);
+  }
+
+  @Test
   void newPrimaryReportsAMissingManifestOnceThePrefixIsOwned() throws Exception {
     ObjectKey manifestKey = uploadAndDeleteManifest();
     ownsPrefix = false;
@@ -325,7 +342,8 @@ class StoreMaintenanceTest {
 
   private void inheritFrozenShard() throws Exception {
     commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
-    IndexInfo.Builder index = IndexInfo.newBuilder().setUuid(SHARD.indexUuid()).setShardCount(1);
+    IndexInfo.Builder index =
+        IndexInfo.newBuilder().setUuid(SHARD.indexUuid()).setShardCount(1).setRolledOverMillis(1);
     applyDelta(
         MetadataDelta.newBuilder()
             .addIndices(FrozenLogs.closeIndex(index).clearUnconfirmedShards().setFreezeId(1)));
