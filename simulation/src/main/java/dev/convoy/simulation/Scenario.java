@@ -118,7 +118,8 @@ record Scenario(
             random.nextInt(400),
             random.nextInt(1000, 4000),
             2000,
-            random.nextInt(50));
+            random.nextInt(50),
+            1);
     long faultIntervalNanos = scheduler.sampleNanos(100 * MILLISECOND, 2 * SECOND);
     double faultShare = random.nextDouble(0.2, 0.8);
     List<Fault> faults =

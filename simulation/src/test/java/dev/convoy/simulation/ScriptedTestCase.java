@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
 abstract class ScriptedTestCase {
   /** Small enough that flow control and bootstraps occur after a few records. */
   private static final ReplicationSettings SETTINGS =
-      new ReplicationSettings(4000, 400, 400, 4000, 8000, 5);
+      new ReplicationSettings(4000, 400, 400, 4000, 8000, 5, 1);
 
   final Scheduler scheduler;
   boolean hasFailoverGroup;

@@ -19,6 +19,7 @@ final class NodeContext {
   final DamagedShards damagedShards;
   final WindowMemory windowMemory;
   final PeerDependencies peerDependencies;
+  final FrozenCopyPacer pacer = new FrozenCopyPacer(this);
   final CopyActivity activity = new CopyActivity();
   final Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   final Map<String, ReceiverSession> receiverSessions = new LinkedHashMap<>();

@@ -46,11 +46,11 @@ final class PeerDependencies {
   }
 
   /** A candidate is never idle, so {@code activeCopies} includes all of them. */
-  void collectAffectedShards(
-      Set<String> changedNodes, Set<ShardCopy> activeCopies, Set<ShardId> shardIds) {
+  Set<ShardId> listAffectedShards(Set<String> changedNodes, Set<ShardCopy> activeCopies) {
     if (changedNodes.isEmpty()) {
-      return;
+      return Set.of();
     }
+    Set<ShardId> shardIds = new LinkedHashSet<>();
     for (ShardCopy copy : activeCopies) {
       if (copy.getRole() instanceof Candidate
           && changedNodes.stream().anyMatch(peer -> Quorum.holdsCopy(copy.getPlacement(), peer))) {
@@ -58,6 +58,7 @@ final class PeerDependencies {
       }
     }
     changedNodes.forEach(peer -> shardIds.addAll(shardsBySource.getOrDefault(peer, Set.of())));
+    return shardIds;
   }
 
   /**

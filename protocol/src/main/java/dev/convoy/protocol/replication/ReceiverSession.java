@@ -207,7 +207,7 @@ final class ReceiverSession {
 
   private void restart() {
     node.receiverSessions.remove(address);
-    List.copyOf(subscriptions.values()).forEach(Subscription::restart);
+    List.copyOf(subscriptions.values()).forEach(Subscription::onSessionEnded);
   }
 
   private void readMessage(ByteReader input) {

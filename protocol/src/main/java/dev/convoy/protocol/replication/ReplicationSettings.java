@@ -10,6 +10,7 @@ package dev.convoy.protocol.replication;
  * @param nodeBufferedBytes the limit of {@link WindowMemory}, for all copies together
  * @param maxReplayOperations a copy further than this behind the stored commit, and by more than
  *     half of its own size, downloads the commit instead of replaying history
+ * @param frozenTasksPerTick the least limit of the {@link FrozenCopyPacer}
  */
 public record ReplicationSettings(
     int sessionWindowBytes,
@@ -17,11 +18,12 @@ public record ReplicationSettings(
     int retainedBytes,
     int maxBufferedBytes,
     long nodeBufferedBytes,
-    long maxReplayOperations) {
+    long maxReplayOperations,
+    int frozenTasksPerTick) {
   public static final ReplicationSettings DEFAULT = createDefault(128 << 20);
 
   public static ReplicationSettings createDefault(long nodeBufferedBytes) {
     return new ReplicationSettings(
-        16 << 20, 512 << 10, 1 << 20, 64 << 20, nodeBufferedBytes, 1_000_000);
+        16 << 20, 512 << 10, 1 << 20, 64 << 20, nodeBufferedBytes, 1_000_000, 200);
   }
 }

@@ -142,6 +142,10 @@ final class ShardCopy {
     return getIndex().hasFollow() ? null : findActivePrimary();
   }
 
+  boolean isIdleAndFrozen() {
+    return idleGroup != null && idleGroup.key instanceof IdleGroup.Frozen;
+  }
+
   void setIdleGroup(@Nullable IdleGroup group) {
     for (Feed feed : feeds) {
       feed.session.moveFeed(feed, idleGroup, group);

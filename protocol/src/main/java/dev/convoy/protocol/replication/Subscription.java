@@ -83,6 +83,7 @@ final class Subscription {
   }
 
   void close() {
+    node.pacer.cancelTask(this);
     session.unsubscribe(handle);
     copy.status.discardPendingFreshness(copy.host.getAppliedEnd());
     copy.status.setKnownCommittedEnd(copy.log.getCommittedEnd());
@@ -96,6 +97,11 @@ final class Subscription {
   /** Ends the subscription of a copy that has been replaced. */
   void releaseLease() {
     session.unsubscribe(handle);
+  }
+
+  /** Until the restart, the ended session delivers nothing and sends nothing. */
+  void onSessionEnded() {
+    node.pacer.runOrDefer(copy, this, this::restart);
   }
 
   void restart() {

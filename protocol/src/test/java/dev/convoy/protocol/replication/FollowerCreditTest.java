@@ -26,7 +26,7 @@ class FollowerCreditTest {
   private static final int NODE_BUFFERED_BYTES = 3 * WINDOW_BYTES;
   private static final ReplicationSettings SETTINGS =
       new ReplicationSettings(
-          WINDOW_BYTES, 4000, Integer.MAX_VALUE, Integer.MAX_VALUE, NODE_BUFFERED_BYTES, 0);
+          WINDOW_BYTES, 4000, Integer.MAX_VALUE, Integer.MAX_VALUE, NODE_BUFFERED_BYTES, 0, 200);
 
   private final TestNetwork network = new TestNetwork(SETTINGS);
   private final TestNetwork.TestNode leader = network.addNode("leader");

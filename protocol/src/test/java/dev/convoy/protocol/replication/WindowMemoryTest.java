@@ -25,7 +25,7 @@ class WindowMemoryTest {
 
   private final TestNetwork network =
       new TestNetwork(
-          new ReplicationSettings(4000, 4000, 1 << 20, 1 << 20, NODE_BUFFERED_BYTES, 1000));
+          new ReplicationSettings(4000, 4000, 1 << 20, 1 << 20, NODE_BUFFERED_BYTES, 1000, 200));
   private final TestNetwork.TestNode leader = network.addNode("leader");
   private final IndexInfo.Builder index =
       IndexInfo.newBuilder().setUuid(1).setName("events").setShardCount(SHARD_COUNT);
