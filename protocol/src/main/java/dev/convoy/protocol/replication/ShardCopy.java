@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * with its placement. Every event but a tick enters through {@link #handleEvent}.
  */
 final class ShardCopy {
+  /**
+   * Frozen copies are activated by the thousand, so they become idle at this tick after an event.
+   * The host polls them after the first.
+   */
+  private static final int EARLY_MAINTENANCE_TICK = 2;
 
   final ShardId shardId;
   final CopyHost host;
@@ -51,6 +56,7 @@ final class ShardCopy {
   private @Nullable IdleGroup idleGroup;
   private boolean isInFrozenGroup;
   private boolean hadRecentEvent = true;
+  private long ticksSinceEvent;
   private int eventDepth;
 
   // The epoch whose leader lists the index as complete, or 0.
@@ -77,11 +83,12 @@ final class ShardCopy {
   }
 
   /**
-   * Runs {@code event} on an active copy, keeps the copy active for at least one maintenance
-   * interval, and checks its invariants. Calls may nest.
+   * Runs {@code event} on an active copy, keeps the copy active until its next maintenance tick
+   * without an event, and checks its invariants. Calls may nest.
    */
   void handleEvent(Runnable event) {
     hadRecentEvent = true;
+    ticksSinceEvent = 0;
     if (idleGroup != null) {
       node.activity.activate(this, idleGroup);
     }
@@ -317,7 +324,12 @@ final class ShardCopy {
   }
 
   /** Visits an active copy. This is no event, so it does not keep the copy active. */
-  void tick(long nowNanos, boolean hasWriteLease, boolean maintenance, List<ShardReport> reports) {
+  void tick(
+      long nowNanos, boolean hasWriteLease, boolean isNodeMaintenance, List<ShardReport> reports) {
+    boolean isEarlyMaintenance =
+        ++ticksSinceEvent == EARLY_MAINTENANCE_TICK && isSettledAndFrozen();
+    boolean maintenance = isNodeMaintenance || isEarlyMaintenance;
+    hadRecentEvent &= !isEarlyMaintenance;
     log.evictAppliedRecords(feeds, node.windowMemory.getRetainedBytes());
     log.countTick();
     if (writable && log.isStalled()) {
@@ -401,6 +413,12 @@ final class ShardCopy {
       isInFrozenGroup = isMember;
       status.setFrozenGroup(isMember ? node.activity.frozenCopies : null);
     }
+  }
+
+  /** Excludes the copies whose maintenance ticks pace a retry or a handover. */
+  private boolean isSettledAndFrozen() {
+    return isInFrozenGroup
+        && (role instanceof Primary primary ? primary.isIdle() : intake.findSubscription() != null);
   }
 
   private void recordFrozenFreshness() {
