@@ -2,8 +2,10 @@ package dev.convoy.protocol.replication;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Divides a node's copies into active ones, which ticks and probes visit, and {@link IdleGroup}s.
@@ -51,17 +53,22 @@ final class CopyActivity {
 
   private void deactivate(ShardCopy copy, IdleGroup group) {
     activeCopies.remove(copy);
-    group.copies.add(copy);
+    group.addCopy(copy);
     copy.setIdleGroup(group);
   }
 
   void activate(ShardCopy copy, IdleGroup group) {
     copy.setIdleGroup(null);
     activeCopies.add(copy);
-    group.copies.remove(copy);
-    if (group.copies.isEmpty()) {
+    group.removeCopy(copy);
+    if (group.isEmpty()) {
       groups.remove(group.key);
     }
+  }
+
+  List<IdleGroup> listGroups() {
+    return Stream.concat(Stream.of(frozenCopies, detachedCopies), groups.values().stream())
+        .toList();
   }
 
   void onVouch(ReceiverSession session, long freshAtNanos) {
@@ -74,7 +81,7 @@ final class CopyActivity {
   /** The members of a group have the same voters, so any one of them decides for all. */
   void confirmIdlePrimaries(long nowNanos) {
     for (IdleGroup group : groups.values()) {
-      Primary primary = group.copies.getFirst().findLeaderPrimary();
+      Primary primary = group.getFirstCopy().findLeaderPrimary();
       if (primary != null) {
         group.recordFreshness(primary.findConfirmedAtNanos(nowNanos));
       }

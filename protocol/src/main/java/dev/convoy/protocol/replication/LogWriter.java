@@ -6,6 +6,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.protocol.replication.log.TermHistory;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 
 /** Collects the log entries of all copies into frames, which {@link LogReplay} reads. */
@@ -62,6 +63,21 @@ public final class LogWriter {
     history.write(frame);
   }
 
+  /** Returns the entries that the open frame has got since it had {@code frameLength} bytes. */
+  byte[] copyEntriesFrom(int frameLength) {
+    // The frame's first byte is its version.
+    int start = Math.min(Math.max(frameLength, 1), frame.length());
+    return Arrays.copyOfRange(frame.array(), start, frame.length());
+  }
+
+  /** Adds a result of {@link #copyEntriesFrom} to the open frame. */
+  void repeatEntries(byte[] entries) {
+    if (entries.length > 0) {
+      startFrame();
+      frame.writeBytes(entries, 0, entries.length);
+    }
+  }
+
   boolean isSummaryDue() {
     return frame.length() > 0 && writtenBytes >= nextSummaryOffset;
   }
@@ -114,10 +130,14 @@ public final class LogWriter {
     }
   }
 
-  private void startEntry(int type, long copyId) {
+  private void startFrame() {
     if (frame.length() == 0) {
       frame.writeByte(FORMAT_VERSION);
     }
+  }
+
+  private void startEntry(int type, long copyId) {
+    startFrame();
     frame.writeByte(type);
     frame.writeVarLong(copyId);
   }

@@ -14,9 +14,15 @@ import org.junit.jupiter.api.Test;
 
 /** Every visit activates a copy, so the number of active copies counts the visits. */
 class IdleCopyVisitsTest {
-  private static final int SHARD_COUNT = 20;
+  private static final int SHARD_COUNT = 60;
+  private static final int TASKS_PER_TICK = 4;
 
-  private final TestNetwork network = new TestNetwork(ReplicationSettings.DEFAULT);
+  /** A paced copy stays active for two ticks, and for one more if its peer answers. */
+  private static final int MAX_ACTIVE_COUNT = 3 * TASKS_PER_TICK;
+
+  private final TestNetwork network =
+      new TestNetwork(
+          new ReplicationSettings(1 << 20, 4000, 4000, 4000, 1 << 20, 0, TASKS_PER_TICK));
   private final TestNode primary = network.addNode("primary");
   private final TestNode backup = network.addNode("backup");
   private final TestNode otherBackup = network.addNode("other-backup");
@@ -64,14 +70,15 @@ class IdleCopyVisitsTest {
     updateNode("backup", info -> info.setAlive(false));
     updateNode("backup", info -> info.setAlive(true).setSessionId(2));
 
-    assertThat(countActiveCopies()).containsExactly(0, 0, 0, SHARD_COUNT);
+    assertThat(countActiveCopies()).containsExactly(0, 0, 0, TASKS_PER_TICK);
   }
 
   @Test
   void idleBackupsFollowTheAddressOfTheirPrimary() {
     backup.updateNode("primary", info -> info.setTransportAddress("other-backup"));
-    network.advanceTime(ReplicationNode.TICK_INTERVAL);
 
+    assertThat(measurePeakActiveCount(backup, Duration.ofSeconds(5)))
+        .isBetween(1, MAX_ACTIVE_COUNT);
     assertThat(backup.replication.node.receiverSessions).containsOnlyKeys("other-backup");
   }
 
@@ -97,16 +104,95 @@ class IdleCopyVisitsTest {
 
     updateNode("primary", info -> info.setSessionId(2));
 
-    assertThat(countActiveCopies()).containsExactly(0, 0, 0, SHARD_COUNT);
+    assertThat(countActiveCopies()).containsExactly(0, 0, 0, TASKS_PER_TICK);
   }
 
   @Test
-  void frozenPrimariesAreIdleWhileABackupIsDown() {
+  void timeoutOfABackupActivatesNoFrozenPrimary() {
     backup.dropsSentFrames = true;
-    network.advanceTime(Duration.ofSeconds(70));
 
-    assertThat(primary.replication.node.sourceSessions).doesNotContainKey("backup");
+    assertThat(measurePeakActiveCount(primary, Duration.ofSeconds(70))).isZero();
+    assertThat(countFeeds(backup)).isZero();
+  }
+
+  @Test
+  void frozenPrimariesBecomeIdleWhileABackupIsDown() {
+    backup.dropsSentFrames = true;
+    nodes.forEach(node -> node.startTerm(2, "primary"));
+    network.advanceTime(Duration.ofSeconds(5));
+
     assertThat(primary.replication.listActiveShards()).isEmpty();
+  }
+
+  @Test
+  void subscriptionsOfAReturningBackupAreOpenedAFewAtATime() {
+    disconnectBackup();
+    resubscribeAllAtOnce();
+
+    assertThat(measurePeakActiveCount(primary, Duration.ofSeconds(5)))
+        .isBetween(1, MAX_ACTIVE_COUNT);
+    assertThat(countFeeds(backup)).isEqualTo(SHARD_COUNT);
+  }
+
+  @Test
+  void subscriptionsOfAnEndedSessionAreRepeatedAFewAtATime() {
+    disconnectBackup();
+
+    assertThat(measurePeakActiveCount(backup, Duration.ofSeconds(5)))
+        .isBetween(1, MAX_ACTIVE_COUNT);
+    assertThat(countFeeds(backup)).isEqualTo(SHARD_COUNT);
+  }
+
+  @Test
+  void newTermCancelsDeferredTasksAndItsVotesAreNotDeferred() {
+    disconnectBackup();
+    resubscribeAllAtOnce();
+    network.advanceTime(ReplicationNode.TICK_INTERVAL);
+    otherBackup.dropsSentFrames = true;
+
+    backup.startTerm(2, "primary");
+    network.advanceTime(ReplicationNode.TICK_INTERVAL);
+    primary.startTerm(2, "primary");
+    network.advanceTime(ReplicationNode.TICK_INTERVAL);
+
+    assertThat(primary.replication.node.copies.values())
+        .allMatch(copy -> copy.status.isActivePrimary());
+    network.advanceTime(Duration.ofSeconds(5));
+    assertThat(countFeeds(backup)).isEqualTo(SHARD_COUNT);
+  }
+
+  @Test
+  void checkpointRepeatsTheEntriesOfIdleCopiesWithoutAVisit() {
+    int checkpointBytes = primary.measureCheckpointBytes();
+    primary.copyIdReadCount = 0;
+
+    assertThat(primary.measureCheckpointBytes()).isEqualTo(checkpointBytes);
+    assertThat(primary.copyIdReadCount).isZero();
+
+    primary.updateIndex(index -> index);
+    assertThat(primary.measureCheckpointBytes()).isEqualTo(checkpointBytes);
+    assertThat(primary.copyIdReadCount).isEqualTo(SHARD_COUNT);
+  }
+
+  @Test
+  void checkpointHasTheCurrentTermOfACopyThatIsIdleAgain() {
+    primary.measureCheckpointBytes();
+    nodes.forEach(node -> node.startTerm(2, "primary"));
+    network.advanceTime(Duration.ofSeconds(5));
+
+    assertThat(primary.replayCheckpoint())
+        .isNotEmpty()
+        .allMatch(copy -> copy.history.findTerm(0) == 2);
+  }
+
+  @Test
+  void checkpointWaitsForTheFlushOfAnIdleCopy() {
+    primary.flushedEnd = -1;
+    primary.updateIndex(index -> index);
+    network.advanceTime(Duration.ofSeconds(5));
+    primary.replication.writeCheckpoint();
+
+    assertThat(primary.replication.writeCheckpoint()).hasSize(SHARD_COUNT);
   }
 
   @Test
@@ -121,6 +207,34 @@ class IdleCopyVisitsTest {
 
   private void updateNode(String nodeName, UnaryOperator<NodeInfo.Builder> update) {
     nodes.forEach(node -> node.updateNode(nodeName, update));
+  }
+
+  /** Lets the primary's session time out, which the backup learns at its next frame. */
+  private void disconnectBackup() {
+    backup.dropsSentFrames = true;
+    network.advanceTime(Duration.ofSeconds(70));
+    backup.dropsSentFrames = false;
+  }
+
+  /** Only idle copies are paced, so this subscribes as a node does after its boot. */
+  private void resubscribeAllAtOnce() {
+    backup.updateIndex(index -> index);
+  }
+
+  private int measurePeakActiveCount(TestNode node, Duration duration) {
+    int peakCount = 0;
+    for (long tick = 0; tick < duration.dividedBy(ReplicationNode.TICK_INTERVAL); tick++) {
+      network.advanceTime(ReplicationNode.TICK_INTERVAL);
+      peakCount = Math.max(peakCount, node.replication.listActiveShards().size());
+    }
+    return peakCount;
+  }
+
+  private long countFeeds(TestNode subscriber) {
+    return primary.replication.node.copies.values().stream()
+        .flatMap(copy -> copy.feeds.stream())
+        .filter(feed -> feed.getSubscriber().equals(subscriber.name))
+        .count();
   }
 
   private List<Integer> countActiveCopies() {

@@ -90,6 +90,7 @@ final class TestNetwork {
     Duration sendDelay = Duration.ZERO;
 
     int deletedCopyCount;
+    int copyIdReadCount;
     int sentFrameCount;
     int sentSpanCount;
     FollowScope followScope = FollowScope.UNLIMITED;
@@ -269,7 +270,11 @@ final class TestNetwork {
     private Object handleCall(Method method, Object[] arguments, CopyStatus status) {
       return switch (method.getName()) {
         case "getNanoTime" -> nowNanos;
-        case "getWallTimeMillis", "getCopyId" -> 0L;
+        case "getWallTimeMillis" -> 0L;
+        case "getCopyId" -> {
+          copyIdReadCount++;
+          yield 0L;
+        }
         case "getAppliedEnd" -> appliedEnd;
         case "getFlushedEnd" -> flushedEnd;
         case "hasWriteLease" -> true;
