@@ -84,13 +84,20 @@ public final class MonitorRegistry {
     return problems;
   }
 
-  private void addCheck(RegisteredCheck registered) {
+  /** Checks with the same name share one gauge, because Micrometer would ignore a second one. */
+  private synchronized void addCheck(RegisteredCheck registered) {
+    String name = registered.name;
+    boolean hasGauge = healthChecks.stream().anyMatch(other -> other.name.equals(name));
     healthChecks.add(registered);
-    addGauge(
-        "convoy.health.problem",
-        () -> registered.check.findProblem() == null ? 0 : 1,
-        "check",
-        registered.name);
+    if (!hasGauge) {
+      addGauge("convoy.health.problem", () -> hasProblem(name) ? 1 : 0, "check", name);
+    }
+  }
+
+  private boolean hasProblem(String name) {
+    return healthChecks.stream()
+        .anyMatch(
+            registered -> registered.name.equals(name) && registered.check.findProblem() != null);
   }
 
   private record RegisteredCheck(String name, HealthCheck check, Severity severity) {}
