@@ -26,6 +26,9 @@ compaction would hold up every flush behind it. `CompactorTest` has that case. A
 The primary offers the work once, and the controller accepts if a backup has under a quarter of its load as a primary. A set always gets the same backup, so the other one keeps commits fast. The primary waits for at most 20 steps, and
 then seals by itself. The balancer of rolled-over primaries now leaves large unsealed generations alone. It used to move them at any time, at the price of that second upload.
 
+At first the controller also required all three voters to be healthy. On 39 home nodes, of which 7 had `CPU_STEAL`, 5 of 14 write primaries then sealed their whole generation, at a quarter to half of a core for a minute.
+That the impairments were the reason is inferred from their sets. An impaired backup is now only excluded as the target.
+
 The price is an election per generation, and building the columns that the backup has [omitted](omitted-columns.md).
 
 Random seeds seldom get an offer accepted, because they force most compactions and keep every node equally busy: 120 seeds of `--freeze` had 10 handovers. `ScriptedSealingTest` therefore

@@ -102,10 +102,13 @@ final class PrimaryBalancer {
   /**
    * Lets a backup seal {@code shard} if its primary is busy with other shards' writes. The shards
    * of a set get the same one, so that its other backup keeps commits fast. The load falls with
-   * every move, so no shard returns. See journal/sealing-on-backups.md.
+   * every move, so no shard returns. An impaired voter is only excluded as the target. See
+   * journal/sealing-on-backups.md.
    */
   void moveSealing(ShardPlacement shard, long term) {
-    if (shard.getTerm() != term || !topology.isStable(shard)) {
+    if (shard.getTerm() != term
+        || shard.getLearnersCount() > 0
+        || !shard.getVotersList().stream().allMatch(topology::isAlive)) {
       return;
     }
     WriteLoad loads = transaction.getSamples().getWriteLoad(transaction);
@@ -117,6 +120,7 @@ final class PrimaryBalancer {
           .filter(
               node ->
                   loads.getPrimaryLoad(node) < MIN_RELATIVE_SEALING_LOAD * load
+                      && topology.isAvailable(node)
                       && !topology.isBusyController(node))
           .min(
               Comparator.comparingDouble(loads::getNodeLoad)

@@ -234,6 +234,25 @@ class BurstDetectorTest {
     assertThat(targetsByPrimary.values()).allMatch(targets -> targets.size() == 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void sealingMovesToTheHealthyBackupIfTheOtherIsImpaired(int impairedIndex) {
+    createSettledFleet(200);
+    ShardPlacement shard = listWriteShards(fleet.leader, 100).getFirst();
+    fleet.leader.rollOver(
+        fleet.leader.getState().indices().get(shard.getKey().getIndexUuid()).getStream());
+    List<String> backups =
+        shard.getVotersList().stream().filter(node -> !node.equals(shard.getPrimary())).toList();
+    fleet.leader.update(
+        transaction ->
+            transaction.putNode(
+                Nodes.getNode(transaction.getState(), backups.get(impairedIndex)).toBuilder()
+                    .setImpairment(NodeInfo.Impairment.CPU_STEAL)
+                    .build()));
+
+    assertThat(offerSealing(shard, shard.getTerm())).isEqualTo(backups.get(1 - impairedIndex));
+  }
+
   /** Returns the primary afterwards. */
   private String offerSealing(ShardPlacement shard, long term) {
     fleet.leader.execute(
