@@ -14,7 +14,6 @@ public final class TermMatches {
 
   private final CopyCoverage coverage;
   private final TermDirectory.View view;
-  private final String field;
   private final List<String> uncoveredKeys;
 
   /** One per run of the view, sorted and combined. */
@@ -34,7 +33,6 @@ public final class TermMatches {
       Set<ShardId> namedShards) {
     this.coverage = coverage;
     this.view = view;
-    this.field = field;
     this.uncoveredKeys = ShardSummary.FieldSets.listUncoveredKeys(field);
     this.postingsByRun = postingsByRun;
     this.namedShards = namedShards;
@@ -75,9 +73,7 @@ public final class TermMatches {
     int count = namedShards.size();
     for (int run = 0; run < postingsByRun.size(); run++) {
       count += postingsByRun.get(run).size();
-      for (List<ShardId> group : view.runs().get(run).listShardsNotCovering(field)) {
-        count += group.size();
-      }
+      count += view.runs().get(run).countUncoveredShards(uncoveredKeys);
     }
     return count;
   }

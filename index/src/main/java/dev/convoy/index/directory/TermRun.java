@@ -7,7 +7,6 @@ import dev.convoy.model.ShardId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -37,7 +36,7 @@ final class TermRun implements Closeable {
   /** In ascending order of their keys. A posting names its shard by an index of this list. */
   final List<ShardSummary> summaries;
 
-  private final Map<String, List<List<ShardId>>> shardsByUncoveredField = new HashMap<>();
+  private final Map<String, Integer> shardCountsByUncoveredField = new HashMap<>();
   private final ColdFile file;
   private final long[] firstPrefixes;
 
@@ -70,26 +69,20 @@ final class TermRun implements Closeable {
       file.close();
       throw failure;
     }
-    var groups = new IdentityHashMap<Set<String>, List<ShardId>>();
-    summaries.forEach(
-        summary ->
-            groups
-                .computeIfAbsent(summary.fields().uncovered(), _ -> new ArrayList<>())
-                .add(summary.shardId()));
-    groups.forEach(
-        (fields, group) ->
-            fields.forEach(
-                field ->
-                    shardsByUncoveredField
-                        .computeIfAbsent(field, _ -> new ArrayList<>())
-                        .add(group)));
+    var counts = new IdentityHashMap<Set<String>, Integer>();
+    summaries.forEach(summary -> counts.merge(summary.fields().uncovered(), 1, Integer::sum));
+    counts.forEach(
+        (fields, count) ->
+            fields.forEach(field -> shardCountsByUncoveredField.merge(field, count, Integer::sum)));
   }
 
-  /** Returns, in groups, the shards that map {@code field} as anything but an indexed keyword. */
-  List<List<ShardId>> listShardsNotCovering(String field) {
-    return ShardSummary.FieldSets.listUncoveredKeys(field).stream()
-        .flatMap(key -> shardsByUncoveredField.getOrDefault(key, List.of()).stream())
-        .toList();
+  /** Counts the shards that have one of {@code keys} among their uncovered fields, once per key. */
+  int countUncoveredShards(List<String> keys) {
+    int count = 0;
+    for (String key : keys) {
+      count += shardCountsByUncoveredField.getOrDefault(key, 0);
+    }
+    return count;
   }
 
   static long computeChecksum(byte[] bytes, int length, long fileOffset) {

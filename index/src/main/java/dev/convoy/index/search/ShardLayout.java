@@ -34,10 +34,12 @@ record ShardLayout(
     var segments = new SegmentTimestamps[leaves.size()];
     long minTimestamp = Long.MAX_VALUE;
     long maxTimestamp = Long.MIN_VALUE;
+    boolean hasTail = false;
     for (int i = 0; i < segments.length; i++) {
       segments[i] = new SegmentTimestamps(leaves.get(i));
       minTimestamp = Math.min(minTimestamp, segments[i].min);
       maxTimestamp = Math.max(maxTimestamp, segments[i].max);
+      hasTail |= ColumnValues.isTail(leaves.get(i).reader());
     }
 
     var layout =
@@ -48,9 +50,7 @@ record ShardLayout(
             List.of(segments),
             minTimestamp,
             maxTimestamp,
-            leaves.stream().anyMatch(leaf -> ColumnValues.isTail(leaf.reader()))
-                ? null
-                : new Object());
+            hasTail ? null : new Object());
     snapshot.setAttachment(layout);
     return layout;
   }

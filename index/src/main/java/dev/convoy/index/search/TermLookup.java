@@ -10,10 +10,10 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -52,7 +52,7 @@ public record TermLookup(String field, TermMatches matches, boolean isWholeQuery
       if (matches != null
           && (best == null || matches.countCandidates() < best.matches.countCandidates())) {
         best = new TermLookup(clause.field, matches, clause.isWholeQuery);
-        if (matches.countCandidates() <= SELECTIVE_SHARD_COUNT) {
+        if (clauses.size() == 1 || matches.countCandidates() <= SELECTIVE_SHARD_COUNT) {
           break;
         }
       }
@@ -100,15 +100,16 @@ public record TermLookup(String field, TermMatches matches, boolean isWholeQuery
   private static void addClause(
       String field, List<JsonNode> values, boolean isWholeQuery, List<Clause> clauses) {
     boolean isMetadata = field.startsWith("_") && !field.equals(ColumnSet.ID_FIELD);
-    if (!isMetadata
-        && !field.contains("*")
-        && !values.isEmpty()
-        && values.stream().allMatch(value -> value.isString() || value.isIntegralNumber())) {
-      clauses.add(
-          new Clause(
-              field,
-              values.stream().map(JsonNode::asString).collect(Collectors.toSet()),
-              isWholeQuery));
+    if (isMetadata || field.contains("*") || values.isEmpty()) {
+      return;
     }
+    Set<String> texts = HashSet.newHashSet(values.size());
+    for (JsonNode value : values) {
+      if (!value.isString() && !value.isIntegralNumber()) {
+        return;
+      }
+      texts.add(value.asString());
+    }
+    clauses.add(new Clause(field, texts, isWholeQuery));
   }
 }

@@ -28,15 +28,18 @@ public record ApiKey(String name, String secret) {
 
   /** Returns null if the header has another scheme or is malformed. */
   static @Nullable ApiKey parseAuthorizationHeader(String header) {
-    String[] parts = header.strip().split(" ", 2);
-    if (parts.length != 2
-        || !(parts[0].equalsIgnoreCase("ApiKey") || parts[0].equalsIgnoreCase("Basic"))) {
+    String text = header.strip();
+    String scheme = text.substring(0, Math.max(0, text.indexOf(' ')));
+    if (!scheme.equalsIgnoreCase("ApiKey") && !scheme.equalsIgnoreCase("Basic")) {
       return null;
     }
     try {
-      String[] fields =
-          new String(Base64.getDecoder().decode(parts[1].strip()), UTF_8).split(":", 2);
-      return fields.length == 2 ? new ApiKey(fields[0], fields[1]) : null;
+      String credentials =
+          new String(Base64.getDecoder().decode(text.substring(scheme.length()).strip()), UTF_8);
+      int colon = credentials.indexOf(':');
+      return colon < 0
+          ? null
+          : new ApiKey(credentials.substring(0, colon), credentials.substring(colon + 1));
     } catch (IllegalArgumentException invalidBase64) {
       return null;
     }

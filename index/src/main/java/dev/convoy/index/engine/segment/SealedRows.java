@@ -87,8 +87,14 @@ final class SealedRows {
   }
 
   void prefetchRows(int[] documents, int count) {
-    cachedBlocks.prefetchBlocks(
-        Arrays.stream(documents, 0, count).map(this::findBlock).distinct().toArray());
+    int[] blockIndexes = new int[count];
+    int blockCount = 0;
+    for (int index = 0; index < count; index++) {
+      blockIndexes[blockCount] = findBlock(documents[index]);
+      blockCount +=
+          blockCount == 0 || blockIndexes[blockCount] != blockIndexes[blockCount - 1] ? 1 : 0;
+    }
+    cachedBlocks.prefetchBlocks(Arrays.copyOf(blockIndexes, blockCount));
   }
 
   long readSeqNo(int document) {

@@ -106,7 +106,12 @@ public final class Fields {
   }
 
   public static boolean hasUnsignedType(List<MappedField> fields) {
-    return fields.stream().anyMatch(field -> field.type() == FieldType.UNSIGNED_LONG);
+    for (MappedField field : fields) {
+      if (field.type() == FieldType.UNSIGNED_LONG) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the 400 for a query, sort or aggregation that cannot use this type of field. */

@@ -175,7 +175,11 @@ record TermIds(int first, int count, int @Nullable [] listed) {
     if (listed == null) {
       return new ValuePredicate.Range(first, first + count - 1L);
     }
-    return ValuePredicate.AnyOf.create(Arrays.stream(listed, 0, count).asLongStream().toArray());
+    long[] values = new long[count];
+    for (int index = 0; index < count; index++) {
+      values[index] = listed[index];
+    }
+    return ValuePredicate.AnyOf.create(values);
   }
 
   private static void addId(int id, IntArrayList ids, SegmentRange range) {

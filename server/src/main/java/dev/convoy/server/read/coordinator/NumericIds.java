@@ -2,6 +2,7 @@ package dev.convoy.server.read.coordinator;
 
 import dev.convoy.model.Json;
 import dev.convoy.server.http.RestRequest;
+import java.util.Map;
 import java.util.Set;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -58,14 +59,17 @@ public final class NumericIds {
   }
 
   private static boolean hasTextKey(JsonNode node) {
-    for (String key : node.propertyNames()) {
-      if (TEXT_KEYS.contains(key)) {
-        return true;
+    if (node.isArray()) {
+      for (int index = 0; index < node.size(); index++) {
+        if (hasTextKey(node.get(index))) {
+          return true;
+        }
       }
-    }
-    for (JsonNode child : node) {
-      if (child.isContainer() && hasTextKey(child)) {
-        return true;
+    } else if (node instanceof ObjectNode object) {
+      for (Map.Entry<String, JsonNode> entry : object.properties()) {
+        if (TEXT_KEYS.contains(entry.getKey()) || hasTextKey(entry.getValue())) {
+          return true;
+        }
       }
     }
     return false;

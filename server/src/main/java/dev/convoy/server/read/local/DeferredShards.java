@@ -203,8 +203,10 @@ final class DeferredShards {
         if (!request.aggregations().readsUnmatchedDocuments()) {
           positions = set.shards.summaries.selectByTime(positions, query.min(), query.max());
         }
-        candidates.add(new Candidates(set.shards, part.index(), positions));
-        shardCount += positions.cardinality();
+        if (!positions.isEmpty()) {
+          candidates.add(new Candidates(set.shards, part.index(), positions));
+          shardCount += positions.cardinality();
+        }
       }
     }
     TermMatches allTerms =
@@ -215,10 +217,12 @@ final class DeferredShards {
       List<TermMatches.Match> matches =
           terms == null ? null : summaries.listMatches(terms, part.positions);
       if (matches == null || !part.shards.isUnchanged()) {
-        matches =
-            part.positions.stream()
-                .mapToObj(position -> countMatches(summaries.getSummary(position), terms))
-                .toList();
+        matches = new ArrayList<>();
+        for (int position = part.positions.nextSetBit(0);
+            position >= 0;
+            position = part.positions.nextSetBit(position + 1)) {
+          matches.add(countMatches(summaries.getSummary(position), terms));
+        }
       }
       for (TermMatches.Match match : matches) {
         if (match.count() != 0) {
