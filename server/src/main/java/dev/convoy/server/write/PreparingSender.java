@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
+import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
@@ -24,12 +25,14 @@ public final class PreparingSender implements PrimarySender, Closeable {
   private final StandbyConnections connections;
   private final ScheduledExecutorService warmUpThread;
   private final PrimaryWarmUp warmUp;
+  private final ReplicatedEventSampler sampler;
 
   public PreparingSender(
       String nodeName,
       PrimarySender sender,
       Transport transport,
       Supplier<ClusterState> getState,
+      ShardService shards,
       HeapBudgets budgets,
       NodeExecutors executors) {
     this.nodeName = nodeName;
@@ -46,8 +49,23 @@ public final class PreparingSender implements PrimarySender, Closeable {
                   warmUpThread.schedule(
                       task, PrimaryWarmUp.SAMPLE_DURATION.toNanos(), TimeUnit.NANOSECONDS);
             });
+    sampler = new ReplicatedEventSampler(shards::findCopy, warmUp);
     if (!budgets.isProductionSize()) {
       warmUp.finish();
+    }
+  }
+
+  /** Lets the warm-up also take the events that this node replicates, until it has finished. */
+  public void startSampling() {
+    if (!warmUp.isFinished()) {
+      var _ =
+          warmUpThread.schedule(
+              () -> {
+                sampler.offerSample(getState.get());
+                startSampling();
+              },
+              PrimaryWarmUp.SAMPLE_DURATION.toNanos() / 2,
+              TimeUnit.NANOSECONDS);
     }
   }
 
@@ -57,9 +75,8 @@ public final class PreparingSender implements PrimarySender, Closeable {
     CompletableFuture<List<ShardWriteResponse>> responses = sender.send(node, writes, timeout);
     ClusterState state = getState.get();
     connections.onWriteSent(state, node.getName(), writes.getFirst().shardId(), System.nanoTime());
-    if (node.getName().equals(nodeName)) {
-      warmUp.finish();
-    } else if (state.nodes().getOrDefault(nodeName, NodeInfo.getDefaultInstance()).getHoldsData()) {
+    if (!node.getName().equals(nodeName)
+        && state.nodes().getOrDefault(nodeName, NodeInfo.getDefaultInstance()).getHoldsData()) {
       warmUp.offerWrites(writes);
     }
     return responses;

@@ -25,10 +25,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compiles a primary's code on a node that so far only coordinates writes. It copies a few of them,
- * and validates, applies and packs those repeatedly in shards that exist only in memory. Cold code
- * takes four times the CPU time, which saturates a new primary. See journal/cold-primaries.md.
- * Thread-safe.
+ * Compiles a primary's code on a node that so far only coordinates or replicates writes. It copies
+ * a few of them, and validates, applies and packs those repeatedly in shards that exist only in
+ * memory. Cold code takes four times the CPU time, which saturates a new primary. See
+ * journal/cold-primaries.md. Thread-safe.
  */
 final class PrimaryWarmUp {
   /** How long writes are collected before they are replayed and dropped. */
@@ -39,7 +39,7 @@ final class PrimaryWarmUp {
   /** A few events would leave the branches of all others uncompiled. */
   static final int MAX_PASSES_PER_SAMPLE = 48;
 
-  private static final int MAX_SAMPLE_BYTES = 2 << 20;
+  static final int MAX_SAMPLE_BYTES = 2 << 20;
   private static final int MAX_TOTAL_BYTES = 256 << 20;
   private static final int MAX_SHARD_COUNT = 4;
 
@@ -70,7 +70,7 @@ final class PrimaryWarmUp {
     this.delayedExecutor = delayedExecutor;
   }
 
-  /** Takes writes that this node sends to another. */
+  /** Takes the writes of one request, which this node need not have executed. */
   void offerWrites(List<ShardWrite> writes) {
     if (!isFinished) {
       addSample(writes);
@@ -80,6 +80,10 @@ final class PrimaryWarmUp {
   /** Ends the warm-up, because real writes do the same or the node stops. */
   void finish() {
     isFinished = true;
+  }
+
+  boolean isFinished() {
+    return isFinished;
   }
 
   long getLoggedItemCount() {

@@ -10,7 +10,6 @@ import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.write.PreparingSender;
 import dev.convoy.server.write.RelayingSender;
 import dev.convoy.server.write.RenewalTransport;
-import dev.convoy.server.write.TakeoverWarmUp;
 import dev.convoy.server.write.TimeRangeReporter;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.server.write.WriteForwarder;
@@ -27,7 +26,6 @@ public final class WriteModule implements Closeable {
   private final LeaderForwarder forwarder;
   private final WriteEndpoints endpoints;
   private final TimeRangeReporter reporter;
-  private final TakeoverWarmUp takeoverWarmUp;
 
   /** {@code refresher} completes once the copies in this cluster have reached a checkpoint. */
   public WriteModule(
@@ -55,7 +53,8 @@ public final class WriteModule implements Closeable {
             budgets.forwardedWrites,
             executors);
     preparingSender =
-        new PreparingSender(nodeName, sender, transport, metadata::getState, budgets, executors);
+        new PreparingSender(
+            nodeName, sender, transport, metadata::getState, shards, budgets, executors);
     var renewals = new RenewalTransport(transport, metadata.getRequestLeases().received);
     coordinator =
         new WriteCoordinator(nodeName, metadata, preparingSender, renewals, budgets, executors);
@@ -64,7 +63,6 @@ public final class WriteModule implements Closeable {
             coordinator, metadata, transport, renewals, refresher, budgets.writeItems, executors);
     endpoints = new WriteEndpoints(coordinator, forwarder, budgets, executors.getWriteStages());
     reporter = new TimeRangeReporter(nodeName, metadata, shards, executors);
-    takeoverWarmUp = new TakeoverWarmUp(metadata, shards, executors);
   }
 
   /** Returns the writer for this cluster's own work, which never leaves the cluster. */
@@ -80,7 +78,7 @@ public final class WriteModule implements Closeable {
   /** Blocks for about a second; see {@link BulkWarmUp}. */
   public void warmUp() {
     var _ = BulkWarmUp.runBulks();
-    takeoverWarmUp.start();
+    preparingSender.startSampling();
   }
 
   public void registerRoutes(Router router) {
@@ -97,7 +95,6 @@ public final class WriteModule implements Closeable {
 
   @Override
   public void close() {
-    takeoverWarmUp.close();
     reporter.close();
     coordinator.close();
     preparingSender.close();
