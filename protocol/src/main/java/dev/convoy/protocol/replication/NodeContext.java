@@ -3,6 +3,7 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,6 +25,10 @@ final class NodeContext {
   final Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   final Map<String, ReceiverSession> receiverSessions = new LinkedHashMap<>();
   final Map<String, SourceSession> sourceSessions = new LinkedHashMap<>();
+
+  /** The reports that the next flush sends. The next tick repeats them if they still apply. */
+  final List<ShardReport> urgentReports = new ArrayList<>();
+
   ClusterState state = ClusterState.EMPTY;
   boolean shuttingDown;
   long removedCopyCount;

@@ -80,6 +80,7 @@ final class TestNetwork {
     final String name;
     final ReplicationNode replication;
     final List<ReplicationEvent> events = new ArrayList<>();
+    final List<Object> reports = new ArrayList<>();
     boolean isDiskStalled;
     boolean isDiskFull;
     boolean isStoreDown;
@@ -188,14 +189,15 @@ final class TestNetwork {
     }
 
     void startTerm(long term, String primary) {
+      updateShards(shard -> shard.setTerm(term).setPrimary(primary));
+    }
+
+    void updateShards(UnaryOperator<ShardPlacement.Builder> update) {
       var delta =
           MetadataDelta.newBuilder()
               .setBaseVersion(state.version())
               .setVersion(state.version() + 1);
-      state
-          .shards()
-          .values()
-          .forEach(shard -> delta.addShards(shard.toBuilder().setTerm(term).setPrimary(primary)));
+      state.shards().values().forEach(shard -> delta.addShards(update.apply(shard.toBuilder())));
       applyDelta(delta);
     }
 
@@ -318,8 +320,8 @@ final class TestNetwork {
                   : delayedDeliveries.add(
                       new DelayedDelivery(nowNanos + sendDelay.toNanos(), delivery)));
         }
-        case "report",
-            "close",
+        case "report" -> reports.addAll((List<?>) arguments[0]);
+        case "close",
             "setAside",
             "stopWrites",
             "startWrites",
