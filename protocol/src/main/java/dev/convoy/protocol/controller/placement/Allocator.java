@@ -164,13 +164,49 @@ public final class Allocator {
     List<String> equals =
         candidates.stream().filter(node -> byPreference.compare(node, best) == 0).sorted().toList();
     if (takesWrites && index.getPlacementGroup() != 0) {
-      equals = transaction.getSamples().getNodeLoads().listStrongest(equals);
+      return selectSetPrimary(transaction, shard, index, equals);
     }
-    long hash =
-        takesWrites && index.getPlacementGroup() != 0
-            ? new SplittableRandom(index.getPlacementGroup()).nextInt()
-            : index.getUuid() >> Integer.SIZE;
-    return equals.get(Math.floorMod(hash + shard.getKey().getShard(), equals.size()));
+    if (!takesWrites && !transaction.getState().indexTable().isFrozen(index.getUuid())) {
+      equals = avoidBusyPrimaries(transaction, equals);
+    }
+    return selectByHash(index.getUuid() >> Integer.SIZE, shard, equals);
+  }
+
+  /**
+   * Prefers the nodes that lead the fewest other sets. The {@link WriteLoad} records the choice for
+   * the set's other shards, and for the sets that lose their primary next.
+   */
+  private static String selectSetPrimary(
+      Transaction transaction,
+      ShardPlacementOrBuilder shard,
+      IndexInfo index,
+      List<String> candidates) {
+    WriteLoad load = transaction.getSamples().getWriteLoad(transaction);
+    ReplicaSets.Id set = ReplicaSets.Id.of(index, shard.getKey().getShard());
+    if (candidates.contains(load.getPrimary(set))) {
+      return load.getPrimary(set);
+    }
+    long minSetCount = candidates.stream().mapToLong(load::countLedSets).min().orElseThrow();
+    List<String> leastLoaded =
+        candidates.stream().filter(node -> load.countLedSets(node) == minSetCount).toList();
+    String primary =
+        selectByHash(
+            new SplittableRandom(index.getPlacementGroup()).nextInt(),
+            shard,
+            transaction.getSamples().getNodeLoads().listStrongest(leastLoaded));
+    load.putSet(set, load.getVoters(set), primary);
+    return primary;
+  }
+
+  /** The new primary of an unsealed generation builds its columns and uploads all its files. */
+  private static List<String> avoidBusyPrimaries(Transaction transaction, List<String> candidates) {
+    List<String> others =
+        candidates.stream().filter(node -> !WriteLoad.isBusyPrimary(transaction, node)).toList();
+    return others.isEmpty() ? candidates : others;
+  }
+
+  private static String selectByHash(long hash, ShardPlacementOrBuilder shard, List<String> nodes) {
+    return nodes.get(Math.floorMod(hash + shard.getKey().getShard(), nodes.size()));
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller.placement;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.model.proto.NodeInfo;
@@ -15,6 +16,7 @@ import dev.convoy.protocol.controller.leadership.MetadataRollbacks;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -211,6 +213,15 @@ public final class Nodes {
       Transaction transaction, String restartedNode, boolean keepsFrozenTerms) {
     ClusterState state = transaction.getState();
     List<ShardPlacement> shards = new ArrayList<>(state.listUnfrozenShards());
+    shards.removeIf(
+        shard ->
+            !shard.getPrimary().equals(restartedNode)
+                && transaction.getTopology().isAlive(shard.getPrimary()));
+    // The other shards avoid the successors of the write shards.
+    shards.sort(
+        Comparator.comparing(
+            shard ->
+                RunningTime.isRolledOver(transaction.getIndex(shard.getKey().getIndexUuid()))));
     if (!keepsFrozenTerms) {
       // Only the outlines of frozen generations lack a key.
       shards.addAll(
@@ -222,7 +233,7 @@ public final class Nodes {
     for (ShardPlacement shard : shards) {
       if (shard.getPrimary().equals(restartedNode)) {
         transaction.putShard(startElection(transaction, shard, "the primary has restarted"));
-      } else if (!transaction.getTopology().isAlive(shard.getPrimary())) {
+      } else {
         transaction.putShard(replaceDeadPrimary(transaction, shard));
       }
     }

@@ -91,7 +91,10 @@ final class WriteBalancer {
                 Comparator.<String, Boolean>comparing(node -> !setVoters.contains(node))
                     .thenComparingDouble(this::computeNodeCost))
             .orElse(proposed);
-    load.putSet(set, Lists.computeUnion(setVoters, List.of(best)), shard.getPrimary());
+    load.putSet(
+        set,
+        Lists.computeUnion(setVoters, List.of(best)),
+        load.getPrimary(set).isEmpty() ? shard.getPrimary() : load.getPrimary(set));
     return best;
   }
 
@@ -191,7 +194,7 @@ final class WriteBalancer {
         voters,
         Comparator.comparing(topology::getHealth)
             .thenComparing(topology::isBusyController)
-            .thenComparingLong(node -> Math.round(getPrimaryLoad(node) / load.getMeanSetLoad()))
+            .thenComparingLong(node -> joinsReplicaSets() ? load.countLedSets(node) : 0)
             .thenComparing(node -> joinsReplicaSets() && nodeLoads.isOutperformed(node, voters))
             .thenComparingInt(node -> topology.countInZoneOf(node, siblingPrimaries))
             .thenComparingDouble(this::getPrimaryLoad)

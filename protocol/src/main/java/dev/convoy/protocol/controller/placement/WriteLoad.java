@@ -5,6 +5,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.Streams;
+import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -26,6 +27,9 @@ final class WriteLoad {
 
   /** A node spends about 100 us on a lookup, and 4 us on an operation of one copy. */
   private static final double OPERATIONS_PER_SEARCH = 25;
+
+  /** A primary is busy from this part of the target rate on. */
+  private static final double MIN_RELATIVE_BUSY_LOAD = 0.25;
 
   /** Spreads the sets whose load is unknown. */
   private static final double MIN_SET_LOAD = 1;
@@ -94,6 +98,23 @@ final class WriteLoad {
 
   double getPrimaryLoad(String node) {
     return loadByPrimary.getOrDefault(node, 0.0);
+  }
+
+  /** Returns the load of the primaries on {@code node}, in whole average sets. */
+  long countLedSets(String node) {
+    return Math.round(getPrimaryLoad(node) / getMeanSetLoad());
+  }
+
+  /** Returns whether background work on {@code node} would delay many writes. */
+  static boolean isBusyPrimary(Transaction transaction, String node) {
+    return transaction.getSamples().getWriteLoad(transaction).getPrimaryLoad(node)
+        >= MIN_RELATIVE_BUSY_LOAD * ClusterSettings.getTargetShardRate(transaction.getCluster());
+  }
+
+  /** Returns the empty string for a set without a load. */
+  String getPrimary(ReplicaSets.Id set) {
+    SetNodes nodes = nodesBySet.get(set);
+    return nodes == null ? "" : nodes.primary();
   }
 
   /** See {@link DiskShares#forecastGrowth}. */
