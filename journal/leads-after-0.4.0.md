@@ -11,23 +11,15 @@ The leads that became bugs are in [bugs](bugs).
 | A delete of an acknowledged document got 404 after the leader was cut off. Probably the document was in the tail | Seen twice |
 | On a split name, a delete of a recovered document gets 404, and a create of its id 201. Only reads are guarded | Seen |
 | `_delete_by_query` misses the conflict entry of a refused put whose id has no document | Seen |
-| One corrupt catalog after an adoption revives deleted snapshots as `SUCCESS` | Seen once |
-| `_flush` reports no failure while nothing can be uploaded | Seen |
 | known-16 remains for a tail that arrives after `accept_loss` and a compaction | Read |
 | `accept_loss` for a dead region also clears the list of unindexed values, and nothing else clears it | Read |
 | After an undetected restore to a lower incarnation, an old consent in `AbandonedTails.getBranches` may still match | Read |
 | A controller whose log was cut short overwrites its marker at the start, so a second restart forgets the lost entry. If every controller's files are damaged, no log is kept | Read |
-| An index and its restored copy may generate equal ids | Read |
 | A logged catalog change can commit after its 503. Automatic creations, dynamic mappings and a started promotion can finish late | Read |
 | A rollover above `cluster.max_shards` drops undelete snapshots even if only the copies kept for a successor cause the excess | Read |
-| `checkNoPartialCopy` exempts a partial restore that has its source's name. The full restore then stays out of the alias | Read |
-| A failed restore says that it changed nothing, although `include_global_state` has replaced policies and templates | Read |
-| A restore drill keeps the snapshot policies, and adds outdated snapshots to the production repository | Read |
 | In a bucket whose versioning is not yet detected, a failure between the two steps of `deleteObjects` hides old versions for good | Read |
-| Restored indices of old releases drop out of `indices_before_level_3` | Read |
 
-These fixes are partial, as their files say: known-18 samples content above 1 GiB, archive-5 can still end the writes of an alias, snapshot-5 repairs no index that 0.4.0 restored,
-admin-2 adopts no snapshots of an earlier restore of the same backup, and query-4 covers one direction.
+known-18 is partial, as its file says: it samples content above 1 GiB.
 
 ## Refusals, stalls and reports
 

@@ -8,6 +8,7 @@ Status: fixed
 - **Fix.** Each catalog names the cluster's former directories, and their snapshots count for `_erasure`. Once `owner_uuid` names the cluster, its next operation takes them into its own catalog (`FormerCatalogs`).
   Retention and deletions then apply. If such a directory gets another catalog, its writer still runs, and the adoption is void for good. Adoption needs feature level 5.
 - **Rejected.** Writing catalogs into the former directory: a restore sets the attempt numbers back, which order them. Sharing objects with adopted snapshots: an operator may delete that directory as a whole.
-- **What remains.** A cluster knows its original UUID and those that its repositories' catalogs have recorded. It does not know another restore of the same backup, or the UUIDs between two restores under 0.4.0.
-- **Tests.** `RepositoryAttemptTest.restoredClusterCountsItsEarlierSnapshotsAndRemovesThemAsTheOwner`, `RepositoryAttemptTest.originalThatStillRunsGetsItsDirectoryBack`
+- **Other restores of the backup.** A cluster does not know their UUIDs, or those between two restores under 0.4.0. A restored cluster therefore counts the snapshots of every directory that have its name, and `_erasure` names a repository until that count is its own.
+  It does not adopt them. Their writer may be its successor, whose newer snapshots a retention would then delete. A deletion gets a 400 that names the directory to remove.
+- **Tests.** `RepositoryAttemptTest.secondRestoreOfABackupCountsTheSnapshotsOfTheFirst`, `RepositoryAttemptTest.restoredClusterCountsItsEarlierSnapshotsAndRemovesThemAsTheOwner`, `RepositoryAttemptTest.originalThatStillRunsGetsItsDirectoryBack`
 - **Script.** `system-tests/cases/snapshots/admin_2_restored_cluster_abandons_its_snapshots.py`

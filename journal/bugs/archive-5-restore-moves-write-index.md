@@ -12,6 +12,7 @@ Status: fixed
 - **Fix.** An only member gets the flag only if it cannot have shared the alias with the restored source: it is that source's own stream, or the source had the alias alone (`unshared_aliases`).
   After an undelete, a member that was itself restored does not count, because the last of several deleted members had the alias alone. Otherwise the alias regains its former flags.
 - **Rejected.** `is_write_index: false` on a member that returns first would change the restored alias. Sparing only restored members would still flag one that was never deleted.
-- **What remains.** An alias that had several members, and now has one new member without a flag, loses its write index when a former member returns. So does one whose source is from 0.4.0.
-- **Tests.** `RestoresTest.undeletedMembersGiveTheirAliasItsFormerFlags`, `RestoresTest.undeleteLeavesTheWritesWithTheMemberThatHasReplacedIt`
+- **A new member after several.** A source also records the latest change of its aliases (`aliases_origin`). An only member that has joined since, and was not itself restored, keeps the writes.
+- **What remains.** A source from 0.4.0 records neither, so a new only member cannot be told from a former one. A restored only member cannot either. The alias then regains its former flags, and refuses writes until one is set.
+- **Tests.** `RestoresTest.undeletedMembersGiveTheirAliasItsFormerFlags`, `RestoresTest.undeleteLeavesTheWritesWithTheMemberThatHasReplacedIt`, `RestoresTest.undeleteLeavesTheWritesWithTheMemberThatHasReplacedSeveral`
 - **Script.** `system-tests/cases/snapshots/archive_5_restore_moves_write_index.py`

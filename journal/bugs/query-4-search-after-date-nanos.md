@@ -7,7 +7,8 @@ Status: fixed
 - **Cause.** All sort values change to nanoseconds once one mapping has them, and an integer does not say its unit. A numeric `missing` changed its unit too.
 - **Fix.** In a target with both types, an integer that is a date from 1973 to 2100 in milliseconds gets a 400, which says to send a date string.
 - **Rejected.** Converting it. In a target with both types it can be a true value from the first 70 minutes of 1970, and a guess would skip documents silently. Another JSON form for nanoseconds would break clients.
-- **Not covered.** The reverse: the template returns to `date`, and the last `date_nanos` generation is deleted between two pages. Refusing integers of that size was built and undone. A `date` field accepts them, as in OpenSearch,
-  and holds them whenever a shipper sends nanoseconds as `epoch_millis`. Paging past such an event then got 400, and no request can tell it from the stale cursor. A point in time avoids both directions.
-- **Cost.** Paging through such values of 1970 in a target with both types needs date strings.
-- **Test.** `system-tests/cases/search/query_4_search_after_date_nanos.py`.
+- **The reverse.** The template returns to `date`, and the last `date_nanos` generation is deleted between two pages. An integer that is a date from 1973 to 2100 in nanoseconds now gets a 400, unless a second search finds a value of that size in the field (`NanosCursorCheck`).
+  Refusing all such integers was built and undone. A `date` field accepts them, as in OpenSearch, and holds them whenever a shipper sends nanoseconds as `epoch_millis`.
+- **What remains.** In a field that holds such a value, a stale cursor equals a valid one, so no rule can tell them apart. A point in time avoids both directions.
+- **Cost.** Paging through such values of 1970 in a target with both types needs date strings. A page after such a large value takes three searches, and needs a date string once all of them are deleted.
+- **Tests.** `system-tests/cases/search/query_4_*.py`.

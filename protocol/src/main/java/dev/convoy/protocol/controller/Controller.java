@@ -196,6 +196,7 @@ public final class Controller {
     update(nowMillis, retention::deleteExpiredIndices);
     update(nowMillis, RepositoryOperations::advanceOperations);
     update(nowMillis, restores::advanceIfDue);
+    update(nowMillis, restores::raiseEpochIfDue);
     update(
         nowMillis,
         transaction -> deletedIndices.removeExpiredIfDue(transaction, catalogBudget.limitBytes()));

@@ -206,13 +206,21 @@ public final class CopyService implements Transport.RequestHandler {
               copy.waitUntilApplied(committedEnd, ERASURE_APPLY_TIMEOUT)
                   .handleAsync((_, _) -> copy, blockingExecutor);
           case WAIT_UNTIL_APPLIED -> refreshCopy(copy, target);
-          case FLUSH -> copy.flush();
+          case FLUSH -> copy.flush().thenAccept(CopyService::checkUpload);
           case FORCE_MERGE -> copy.forceMerge(Math.toIntExact(target.getArgument()));
           case FORCE_COMPACTION -> compactCopy(copy, /* isForced= */ true);
           case FINISH_COMPACTION -> compactCopy(copy, /* isForced= */ false);
           case UNRECOGNIZED -> throw ConvoyException.illegalArgument("unknown copy operation");
         };
     return completion.thenApply(_ -> describeCopy(operation, copy, committedEnd));
+  }
+
+  private static void checkUpload(@Nullable IOException storeError) {
+    if (storeError != null) {
+      throw ConvoyException.shardUnavailable(
+          "the copy is flushed, but its upload failed and will be repeated: "
+              + storeError.getMessage());
+    }
   }
 
   private CompletableFuture<?> refreshCopy(LocalCopy copy, CopyRequest.Target target) {

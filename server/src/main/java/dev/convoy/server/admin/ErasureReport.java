@@ -9,6 +9,7 @@ import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.snapshot.RepositoryRules;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,10 +74,15 @@ public final class ErasureReport {
             || responses.stream().anyMatch(entry -> entry.getValue().getHasDeletedShardObjects());
     addSnapshots(report, state, _ -> true);
     // Erasure never rewrites a repository, so these do not keep it pending. Only an operation that
-    // writes the repository's catalog counts its snapshots.
+    // writes the repository's catalog counts its snapshots, and a restore can have set the count
+    // back.
     state.repositories().values().stream()
         .filter(
-            repository -> repository.getSnapshotCount() > 0 || repository.getCatalogKey().isEmpty())
+            repository ->
+                repository.getSnapshotCount() > 0
+                    || !repository
+                        .getCatalogKey()
+                        .startsWith(RepositoryRules.formatWriterDirectory(state.cluster())))
         .forEach(repository -> report.withArrayProperty("repositories").add(repository.getName()));
     if (!nodes.isEmpty() || isStorePending) {
       ObjectNode deleted = report.put("pending", true).putObject("deleted_indices");

@@ -299,12 +299,12 @@ final class HostedCopy implements ShardService.LocalCopy {
   }
 
   @Override
-  public CompletableFuture<@Nullable Void> flush() {
+  public CompletableFuture<@Nullable IOException> flush() {
     return maintenance.flushAndUpload();
   }
 
   @Override
-  public CompletableFuture<@Nullable Void> forceMerge(int maxSegmentCount) {
+  public CompletableFuture<?> forceMerge(int maxSegmentCount) {
     return maintenance.forceMergeAndUpload(maxSegmentCount);
   }
 

@@ -4,6 +4,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Sha256;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.AttemptReport;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.RepositoryCatalog;
 import dev.convoy.model.proto.RepositoryOperation;
 import dev.convoy.model.proto.SnapshotEntry;
@@ -55,6 +56,7 @@ final class RepositoryAttempt {
 
   private final SnapshotRepository repository;
   private final RepositoryOperation operation;
+  private final String clusterName;
   private final String writerDirectory;
   private final RepositoryReader reader;
   private final CommitRepository objects;
@@ -64,11 +66,12 @@ final class RepositoryAttempt {
   /** {@code currencyCheck} throws once the attempt is replaced, which only saves work. */
   RepositoryAttempt(
       SnapshotRepository repository,
-      String writerDirectory,
+      ClusterInfo cluster,
       RepositoryReader reader,
       Runnable currencyCheck) {
     this.repository = repository;
-    this.writerDirectory = writerDirectory;
+    this.clusterName = cluster.getName();
+    this.writerDirectory = RepositoryRules.formatWriterDirectory(cluster);
     this.reader = reader;
     this.currencyCheck = currencyCheck;
     operation = repository.getOperation();
@@ -85,7 +88,8 @@ final class RepositoryAttempt {
         new FormerCatalogs(
             reader, writerDirectory, base.content(), operation.getFormerDirectoriesList());
     RepositoryCatalog previous = former.extendCatalog(adopts);
-    int unadoptedCount = former.countUnadoptedSnapshots(previous);
+    int unadoptedCount =
+        former.countUnadoptedSnapshots(previous) + countSiblingSnapshots(previous, former);
     knownState.setSnapshotCount(previous.getSnapshotsCount() + unadoptedCount);
     // A replaced attempt of this operation may yet write a catalog above that of another.
     if (base.key() != null && base.content().getOperationId() != operation.getId()) {
@@ -120,6 +124,20 @@ final class RepositoryAttempt {
   /** Returns what the report of a failure says about the repository's catalog. */
   AttemptReport.Failure.Builder describeKnownState() {
     return knownState.clone();
+  }
+
+  /**
+   * A restored cluster does not know the directories of other restores of its backup. Their
+   * snapshots have its documents, but their writer may be its successor, so it only counts them.
+   */
+  private int countSiblingSnapshots(RepositoryCatalog extended, FormerCatalogs former)
+      throws IOException {
+    return extended.getFormerDirectoriesCount() == 0
+        ? 0
+        : reader.countSnapshotsByName(
+            clusterName,
+            directory ->
+                !directory.equals(writerDirectory) && !former.containsDirectory(directory));
   }
 
   /** Shares nothing with an adopted snapshot, whose directory an operator may delete as a whole. */

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,13 +86,14 @@ public record RepositoryReader(CommitRepository objects) {
                 }
               });
     }
-    // A catalog that was rebuilt has forgotten its adoptions until the cluster's next operation.
-    Set<String> formerDirectories =
-        RepositoryRules.listFormerDirectories(cluster, SnapshotRepository.getDefaultInstance());
-    formerDirectories.addAll(adoptedDirectories);
-    Set<String> formerRoots = new HashSet<>();
-    for (String directory : formerDirectories) {
-      formerRoots.addAll(listRootKeys(directory));
+    // An adopter whose catalog was rebuilt has forgotten its adoptions, so any other catalog can
+    // list snapshots that were deleted.
+    String ownDirectory = RepositoryRules.formatWriterDirectory(cluster);
+    Set<String> otherRoots = new HashSet<>();
+    for (String directory : catalogs.keySet()) {
+      if (!directory.equals(ownDirectory) || adoptedDirectories.contains(directory)) {
+        otherRoots.addAll(listRootKeys(directory));
+      }
     }
     Map<String, SnapshotEntry> snapshotsByRoot = new LinkedHashMap<>();
     catalogs.forEach(
@@ -100,8 +102,8 @@ public record RepositoryReader(CommitRepository objects) {
             String directory = RepositoryRules.getWriterDirectory(snapshot.getRootKey());
             if (!adoptedDirectories.contains(writerDirectory)
                 && (directory.equals(writerDirectory) || adoptedDirectories.contains(directory))
-                && (!formerDirectories.contains(directory)
-                    || formerRoots.contains(snapshot.getRootKey()))) {
+                && ((directory.equals(ownDirectory) && directory.equals(writerDirectory))
+                    || otherRoots.contains(snapshot.getRootKey()))) {
               snapshotsByRoot.put(snapshot.getRootKey(), snapshot);
             }
           }
@@ -109,6 +111,33 @@ public record RepositoryReader(CommitRepository objects) {
     return snapshotsByRoot.values().stream()
         .sorted(Comparator.comparingLong(SnapshotEntry::getStartMillis))
         .toList();
+  }
+
+  /**
+   * Counts the snapshots that clusters called {@code clusterName} may have in the directories that
+   * {@code isIncluded} accepts. An unreadable catalog counts as one.
+   */
+  int countSnapshotsByName(String clusterName, Predicate<String> isIncluded) throws IOException {
+    int count = 0;
+    for (String directory : objects.getStore().listDirectories("")) {
+      if (!isIncluded.test(directory)) {
+        continue;
+      }
+      try {
+        List<SnapshotEntry> snapshots = readLatestCatalog(directory).content().getSnapshotsList();
+        Set<String> rootKeys = listRootKeys(directory);
+        for (SnapshotEntry snapshot : snapshots) {
+          // The entry that is rebuilt from a root of release 0.4.0 has no name.
+          boolean mayBeOwn = List.of(clusterName, "").contains(snapshot.getClusterName());
+          count += mayBeOwn && rootKeys.contains(snapshot.getRootKey()) ? 1 : 0;
+        }
+      } catch (CorruptDataException
+          | UnsupportedFormatException
+          | InvalidProtocolBufferException _) {
+        count++;
+      }
+    }
+    return count;
   }
 
   Set<String> listRootKeys(String writerDirectory) throws IOException {

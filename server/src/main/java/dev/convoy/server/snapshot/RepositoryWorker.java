@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.AttemptReport;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.NodeInfo;
@@ -75,8 +76,7 @@ final class RepositoryWorker implements Closeable {
           && operation.getNumber() > startedNumbers.getOrDefault(repository.getName(), 0L)
           && !threads.isShutdown()) {
         startedNumbers.put(repository.getName(), operation.getNumber());
-        threads.execute(
-            () -> runAndReport(repository, RepositoryRules.formatWriterDirectory(state.cluster())));
+        threads.execute(() -> runAndReport(repository, state.cluster()));
       }
     }
   }
@@ -86,14 +86,14 @@ final class RepositoryWorker implements Closeable {
     threads.shutdownNow();
   }
 
-  private void runAndReport(SnapshotRepository repository, String writerDirectory) {
+  private void runAndReport(SnapshotRepository repository, ClusterInfo cluster) {
     try {
       Thread.sleep(
           Math.min(
               MAX_RETRY_DELAY.toMillis(),
               MIN_RETRY_DELAY.toMillis() * repository.getOperation().getFailureCount()));
       var hasUploaded = new AtomicBoolean();
-      AttemptReport.Builder report = runAttempt(repository, writerDirectory, hasUploaded);
+      AttemptReport.Builder report = runAttempt(repository, cluster, hasUploaded);
       if (hasUploaded.get() && !Repositories.isAttemptCurrent(metadata.getState(), repository)) {
         reportLateEnd(repository);
       }
@@ -126,7 +126,7 @@ final class RepositoryWorker implements Closeable {
   }
 
   private AttemptReport.Builder runAttempt(
-      SnapshotRepository repository, String writerDirectory, AtomicBoolean hasUploaded)
+      SnapshotRepository repository, ClusterInfo cluster, AtomicBoolean hasUploaded)
       throws InterruptedException {
     Runnable currencyCheck =
         () -> {
@@ -138,7 +138,7 @@ final class RepositoryWorker implements Closeable {
     RepositoryAttempt attempt = null;
     try {
       RepositoryReader reader = clients.openReader(repository.getLocation());
-      attempt = new RepositoryAttempt(repository, writerDirectory, reader, currencyCheck);
+      attempt = new RepositoryAttempt(repository, cluster, reader, currencyCheck);
       var capture =
           new SnapshotCapture(
               metadata,
@@ -147,7 +147,7 @@ final class RepositoryWorker implements Closeable {
               operation.getCreation(),
               new CopyTarget(
                   reader.objects(),
-                  writerDirectory,
+                  RepositoryRules.formatWriterDirectory(cluster),
                   operation.getFirstNumber(),
                   Set.of(),
                   byteCount -> {

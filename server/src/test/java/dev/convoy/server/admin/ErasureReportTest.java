@@ -60,14 +60,17 @@ class ErasureReportTest {
   @Test
   void namesARepositoryUnlessAnOperationHasFoundItEmpty() {
     MetadataDelta.Builder delta = MetadataDelta.newBuilder().setVersion(1);
-    delta.addRepositoriesBuilder().setName("empty").setCatalogKey("key");
+    delta.getClusterBuilder().setUuid("current");
+    delta.addRepositoriesBuilder().setName("empty").setCatalogKey("current/catalogs/key");
+    delta.addRepositoriesBuilder().setName("restored").setCatalogKey("former/catalogs/key");
     delta.addRepositoriesBuilder().setName("uncounted");
 
     ObjectNode report =
         ErasureReport.addDeletedIndices(
             Json.MAPPER.createObjectNode(), ClusterState.EMPTY.apply(delta.build()), List.of());
 
-    assertThat(report.required("repositories").toString()).isEqualTo("[\"uncounted\"]");
+    assertThat(report.required("repositories").toString())
+        .isEqualTo("[\"restored\",\"uncounted\"]");
   }
 
   /** The target has had garbage up to position 5, and has erased it. */

@@ -355,6 +355,50 @@ class RepositoryAttemptTest {
     assertThat(listSnapshots()).map(SnapshotEntry::getId).containsExactly(2L);
   }
 
+  @Test
+  void secondRestoreOfABackupCountsTheSnapshotsOfTheFirst() throws Exception {
+    Controller backup = controller;
+    restoreAsOwner("second");
+    createSnapshot();
+    controller = backup;
+    restoreAsOwner("third");
+
+    removeSnapshot(0);
+
+    assertThat(getRepository().getSnapshotCount()).isOne();
+    checkSnapshots();
+  }
+
+  @Test
+  void corruptCatalogRevivesNoSnapshotThatAnAdopterHasDeleted() throws Exception {
+    restoreAsOwner("second");
+    createSnapshot();
+    restoreAsOwner("third");
+    removeSnapshot(1);
+    assertThat(listSnapshots()).isEmpty();
+
+    objects.put(getRepository().getCatalogKey(), new byte[1]);
+
+    assertThat(listSnapshots()).isEmpty();
+  }
+
+  private void restoreAsOwner(String uuid) {
+    updateCluster(
+        cluster -> {
+          if (cluster.getBoot().getOriginalUuid().isEmpty()) {
+            cluster.getBootBuilder().setOriginalUuid(cluster.getUuid());
+          }
+          cluster.setUuid(uuid).putSettings(StoreOwnership.OWNER_SETTING, uuid);
+        });
+  }
+
+  private void removeSnapshot(long id) throws InterruptedException {
+    startOperation(
+        StartOperation.newBuilder()
+            .setRemoval(SnapshotRemoval.newBuilder().addSnapshotIds(id).setScansAll(true)));
+    finishOperation();
+  }
+
   private void updateCluster(Consumer<ClusterInfo.Builder> change) {
     ClusterState state = controller.getState();
     MetadataDelta.Builder delta =
@@ -449,7 +493,8 @@ class RepositoryAttemptTest {
         AttemptReport.newBuilder()
             .setRepository(NAME)
             .setNumber(repository.getOperation().getNumber());
-    var attempt = new RepositoryAttempt(repository, directory, reader, () -> {});
+    var attempt =
+        new RepositoryAttempt(repository, controller.getState().cluster(), reader, () -> {});
     try {
       report.setSuccess(
           attempt.run(

@@ -60,7 +60,7 @@ public final class FieldFetcher {
     }
 
     boolean hasSameFormat(Selection other) {
-      return format == null || other.format == null
+      return (format == null || other.format == null)
           ? format == other.format
           : format.getPattern().equals(other.format.getPattern());
     }

@@ -276,9 +276,7 @@ public final class Highlighter {
               field.columnName,
               query,
               text,
-              field.maxFragmentCount == 0
-                  ? valueCount
-                  : Math.min(field.maxFragmentCount, SearchLimits.MAX_CLAUSE_COUNT));
+              valueCount * Math.clamp(field.maxFragmentCount, 1, SearchLimits.MAX_CLAUSE_COUNT));
       return found instanceof String[] fragments ? Stream.of(fragments) : Stream.empty();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

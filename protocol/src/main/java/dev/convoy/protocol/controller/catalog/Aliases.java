@@ -41,6 +41,13 @@ import tools.jackson.databind.JsonNode;
 public final class Aliases {
   private static final System.Logger LOGGER = System.getLogger(Aliases.class.getName());
 
+  /**
+   * Unlike epochs, incarnations follow the clock, and so also order unrelated clusters' changes.
+   */
+  private static final Comparator<IndexOrigin> TIME_ORDER =
+      Comparator.comparingLong(IndexOrigin::getIncarnation)
+          .thenComparingLong(IndexOrigin::getVersion);
+
   private Aliases() {}
 
   /** Returns the names that {@code alias} stands for. A follower may lack some of them. */
@@ -90,8 +97,7 @@ public final class Aliases {
     return members.stream()
         .max(
             Comparator.comparing(
-                target -> CatalogChanges.getOrigin(state, ChangeKeys.forAlias(name, target)),
-                CatalogMarks.ORIGIN_ORDER));
+                target -> getMemberOrigin(state, name, target), CatalogMarks.ORIGIN_ORDER));
   }
 
   /** Makes the member {@code target} the write index, unless it is that already. */
@@ -221,6 +227,11 @@ public final class Aliases {
     Map<String, DetachedIndex> memberships = new HashMap<>();
     for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
       SortedMap<String, @Nullable Boolean> members = readMembers(alias);
+      IndexOrigin latestChange =
+          members.keySet().stream()
+              .map(target -> getMemberOrigin(state, alias.getName(), target))
+              .max(TIME_ORDER)
+              .orElseGet(IndexOrigin::getDefaultInstance);
       members.forEach(
           (target, flag) -> {
             DetachedIndex.Builder membership =
@@ -232,10 +243,27 @@ public final class Aliases {
             if (members.size() == 1) {
               membership.addUnsharedAliases(alias.getName());
             }
+            if (TIME_ORDER.compare(latestChange, membership.getAliasesOrigin()) >= 0) {
+              membership.setAliasesOrigin(latestChange);
+            }
             memberships.put(target, membership.build());
           });
     }
     return memberships;
+  }
+
+  /**
+   * Returns whether {@code member} is known to have entered {@code alias} after {@code source} was
+   * described.
+   */
+  public static boolean hasJoinedSince(
+      ClusterState state, String alias, String member, DetachedIndex source) {
+    return source.hasAliasesOrigin()
+        && TIME_ORDER.compare(getMemberOrigin(state, alias, member), source.getAliasesOrigin()) > 0;
+  }
+
+  private static IndexOrigin getMemberOrigin(ClusterState state, String alias, String member) {
+    return CatalogChanges.getOrigin(state, ChangeKeys.forAlias(alias, member));
   }
 
   /**

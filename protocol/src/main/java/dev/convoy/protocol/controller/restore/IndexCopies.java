@@ -1,9 +1,12 @@
 package dev.convoy.protocol.controller.restore;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
@@ -65,8 +68,8 @@ public final class IndexCopies {
 
   /**
    * Fails if the members of {@code alias} have only some generations of {@code restore}. Inside the
-   * alias the result would repeat their events, and outside it the alias would lack the others. The
-   * source's own stream is no such member: it lacks only what was deleted from it.
+   * alias the result would repeat their events, and outside it the alias would lack the others. A
+   * stream of the source's name is no such member if it lacks only what was deleted from it.
    */
   static void checkNoPartialCopy(ClusterState state, Restore restore, String alias) {
     String sourceName = restore.indices().getFirst().getRestore().getSourceName();
@@ -88,14 +91,40 @@ public final class IndexCopies {
     }
     if (!holders.isEmpty()
         && !sourceName.isEmpty()
-        && !holders.contains(sourceName)
-        && heldUuids.size() < sourceUuids.size()) {
+        && heldUuids.size() < sourceUuids.size()
+        && !(holders.contains(sourceName) && lacksOnlyDeleted(state, sourceName, restore))) {
       throw new ConvoyException(
           ErrorCode.SNAPSHOT_RESTORE,
           "cannot restore [%s] into alias [%s], whose members %s have %d of its %d generations; remove them from the alias, or set [include_aliases] to false"
               .formatted(
                   restore.getTargetName(), alias, holders, heldUuids.size(), sourceUuids.size()));
     }
+  }
+
+  /**
+   * The source itself had every generation of {@code restore}. A copy may have been restored from a
+   * part of them, so it may lack only those before a generation that was deleted from it.
+   */
+  private static boolean lacksOnlyDeleted(ClusterState state, String name, Restore restore) {
+    List<Long> uuids = requireNonNull(state.streams().get(name)).getIndexUuidsList();
+    List<IndexInfo> restored = restore.indices().stream().map(DetachedIndex::getIndex).toList();
+    Set<Long> ownUuids = Set.copyOf(uuids);
+    if (restored.stream()
+        .flatMap(index -> index.getFormerUuidsList().stream())
+        .anyMatch(ownUuids::contains)) {
+      return true;
+    }
+    IndexInfo oldest = requireNonNull(state.indices().get(uuids.getFirst()));
+    Set<Long> heldUuids =
+        uuids.stream()
+            .map(uuid -> state.getSourceId(new ShardId(uuid, 0)).indexUuid())
+            .collect(Collectors.toSet());
+    // Only the first generation of a restore has no stream origin.
+    return oldest.hasStreamOrigin()
+        && restored.stream()
+            .map(IndexInfo::getSourceUuid)
+            .dropWhile(uuid -> !heldUuids.contains(uuid))
+            .allMatch(heldUuids::contains);
   }
 
   private static void keepFirstHolder(Transaction transaction, List<String> holders) {

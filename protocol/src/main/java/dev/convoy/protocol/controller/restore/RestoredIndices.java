@@ -128,12 +128,15 @@ public final class RestoredIndices {
     if (writeTarget == null || Boolean.TRUE.equals(flag)) {
       return;
     }
-    // The last of several deleted members was the only one at its deletion.
-    boolean mayBeFormerMember =
-        !first.getUnsharedAliasesList().contains(alias)
-            || (restore.getRepository().equals(DeletedSnapshot.REPOSITORY)
-                && hasRestoredIndex(transaction.getState(), writeTarget));
-    if (!mayBeFormerMember || writeTarget.equals(first.getRestore().getSourceName())) {
+    ClusterState state = transaction.getState();
+    boolean wasUnshared = first.getUnsharedAliasesList().contains(alias);
+    // A former member joins anew when it is restored, and the last of several deleted members was
+    // the only one at its deletion.
+    boolean isNewMember =
+        hasRestoredIndex(state, writeTarget)
+            ? wasUnshared && !restore.getRepository().equals(DeletedSnapshot.REPOSITORY)
+            : wasUnshared || Aliases.hasJoinedSince(state, alias, writeTarget, first);
+    if (isNewMember || writeTarget.equals(first.getRestore().getSourceName())) {
       Aliases.setWriteTarget(transaction, alias, writeTarget);
     }
   }
@@ -159,6 +162,7 @@ public final class RestoredIndices {
                 transaction, LocalSettings.getCatalogSettings(source), source.getShardCount())
             .setUuid(source.getUuid())
             .setSourceUuid(source.getSourceUuid())
+            .setUsesLocalIncarnations(source.getUsesLocalIncarnations())
             .addAllFormerUuids(source.getFormerUuidsList())
             .setName(IndexRenames.selectFreeName(transaction.getState(), source.getName(), source))
             .setStream(source.getStream())
@@ -221,6 +225,17 @@ public final class RestoredIndices {
             .map(DetachedIndex::getIndex)
             .mapToLong(index -> Math.max(index.getRoleEpoch(), index.getOrigin().getEpoch()));
     return LongStream.concat(streamBranches(restore).mapToLong(Branch::epoch), unmarkedEpochs)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the highest epoch in the stored commits of the restored indices. */
+  static long findMaxPublishedEpoch(Transaction transaction) {
+    return transaction.getState().unfrozenIndices().values().stream()
+        .filter(index -> index.getSourceUuid() != 0 && !ClusterState.isDeleted(index))
+        .flatMap(index -> transaction.listShards(index).stream())
+        .flatMap(shard -> HighWaterMarks.fromCommit(shard.getCommit()).getEnds().keySet().stream())
+        .mapToLong(Branch::epoch)
         .max()
         .orElse(0);
   }

@@ -45,12 +45,29 @@ public final class Restores {
 
   private static final long CHECK_INTERVAL_MILLIS = 200;
 
+  private static final long EPOCH_CHECK_INTERVAL_MILLIS = 10_000;
+
   private final Interval checkInterval = new Interval(CHECK_INTERVAL_MILLIS);
+  private final Interval epochCheckInterval = new Interval(EPOCH_CHECK_INTERVAL_MILLIS);
 
   static void failRestore(Transaction transaction, FailRestore request) {
     Restore restore = Restore.listRestores(transaction.getState()).get(request.getId());
     if (restore != null && restore.isRunning()) {
       recordFailure(transaction, restore, request.getReason());
+    }
+  }
+
+  /**
+   * Moves the leader above the epochs of its restored indices, so that later writes order after the
+   * restored ones. Release 0.4.0 published some without waiting for that.
+   */
+  public void raiseEpochIfDue(Transaction transaction) {
+    if (Leadership.isLeader(transaction.getCluster())
+        && epochCheckInterval.isDue(transaction.getRunningMillis())) {
+      long epoch = RestoredIndices.findMaxPublishedEpoch(transaction);
+      if (epoch > transaction.getCluster().getEpoch()) {
+        Leadership.resign(transaction, epoch);
+      }
     }
   }
 
@@ -212,7 +229,7 @@ public final class Restores {
     }
     return (request.getIncludesAliases()
             ? target
-            : target.clearAliases().clearWriteFlags().clearUnsharedAliases())
+            : target.clearAliases().clearWriteFlags().clearUnsharedAliases().clearAliasesOrigin())
         .build();
   }
 

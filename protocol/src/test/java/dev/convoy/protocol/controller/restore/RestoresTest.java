@@ -4,10 +4,14 @@ import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCata
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
@@ -20,6 +24,7 @@ import dev.convoy.protocol.controller.TwoClusterTestCase;
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.catalog.ConflictStreamName;
 import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.controller.leadership.Upgrades;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.RestoredConflicts;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
@@ -469,6 +474,24 @@ class RestoresTest extends TwoClusterTestCase {
   }
 
   @Test
+  void copyWithTheSourcesNameMayLackTheGenerationsThatWereDeletedFromIt() {
+    home.create("events-0");
+    addAlias(home, "all", "events-0");
+    home.rollOver("events-0");
+    deleteStream(home, "events-0");
+    String snapshot = DeletedSnapshot.resolveName(home.getState(), "events-0").getName();
+    startRestore(home, snapshot, "events-0");
+    finishRestores(home);
+    home.deleteIndex(home.listBackingIndices("events-0").getFirst());
+
+    startRestore(home, snapshot, "events-1");
+    finishRestores(home);
+
+    assertThat(home.getState().streams()).containsKey("events-1");
+    assertThat(readMembers(home, "all")).containsOnlyKeys("events-0");
+  }
+
+  @Test
   void renamedStreamLocksNoTemplate() {
     home.create("events-0");
     deleteStream(home, "events-0");
@@ -548,6 +571,49 @@ class RestoresTest extends TwoClusterTestCase {
     finishRestores(home);
 
     assertThat(Aliases.findWriteTarget(home.getState(), "current")).isEqualTo("new");
+  }
+
+  @Test
+  void undeleteLeavesTheWritesWithTheMemberThatHasReplacedSeveral() {
+    List.of("a", "b", "new").forEach(home::create);
+    List.of("a", "b").forEach(name -> addAlias(home, "current", name));
+    List.of("a", "b").forEach(home::deleteIndex);
+    storeFinalCommits(home);
+    addAlias(home, "current", "new");
+    startRestore(home, "a", "a");
+    finishRestores(home);
+
+    assertThat(Aliases.findWriteTarget(home.getState(), "current")).isEqualTo("new");
+  }
+
+  @Test
+  void leaderMovesAboveTheEpochOfAnIndexThatIsAlreadyRestored() {
+    deleteNewIndex(home, "orders");
+    startRestore(home, "orders", "orders");
+    finishRestores(home);
+    home.advance(Duration.ofMinutes(1));
+    assertThat(home.getState().cluster().getFailover().getVotedEpoch()).isZero();
+
+    ShardPlacement.Builder shard = home.getShard("orders").toBuilder();
+    var marks = HighWaterMarks.EMPTY.raise(new Branch(4, 1), END);
+    shard.getCommitBuilder().setMarks(ByteString.copyFrom(marks.toBytes()));
+    home.update(transaction -> transaction.putShard(shard));
+    home.advance(Duration.ofMinutes(1));
+
+    assertThat(home.getState().cluster().getFailover().getVotedEpoch()).isEqualTo(4);
+  }
+
+  @Test
+  void restoredIndexOfAnEarlyReleaseStaysListedAsSuch() {
+    List.of("early", "late").forEach(home::create);
+    IndexInfo early = home.getIndex("early").toBuilder().clearUsesLocalIncarnations().build();
+    home.update(transaction -> transaction.putIndex(early));
+    List.of("early", "late").forEach(home::deleteIndex);
+    storeFinalCommits(home);
+    List.of("early", "late").forEach(name -> startRestore(home, name, name));
+    finishRestores(home);
+
+    assertThat(Upgrades.listLegacyIndices(home.getState())).containsExactly("early");
   }
 
   private void restoreFirstGeneration(String stream, String target) {

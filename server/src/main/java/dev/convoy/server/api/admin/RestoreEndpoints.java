@@ -210,7 +210,7 @@ final class RestoreEndpoints {
     Predicate<Assessment> isStarted =
         assessment -> assessment.total().status() != Health.Status.RED;
     return CatalogBarrier.poll(
-            () -> uuids.stream().filter(this::isPublished).count() == uuids.size(),
+            () -> uuids.stream().filter(uuid -> isPublished(plan, uuid)).count() == uuids.size(),
             timeout,
             request.executor(),
             timeoutError)
@@ -246,14 +246,18 @@ final class RestoreEndpoints {
   }
 
   /** Fails with the reason of a failed restore. */
-  private boolean isPublished(long uuid) {
+  private boolean isPublished(Plan plan, long uuid) {
     DetachedIndex target = metadata.getState().detachedIndices().get(uuid);
     if (target != null && target.hasRestore() && !Restore.isRunning(target)) {
       throw new ConvoyException(
           ErrorCode.SNAPSHOT_RESTORE,
-          "the restore of [%s] has failed and changed nothing: %s"
+          "the restore of [%s] has failed and changed nothing%s: %s"
               .formatted(
-                  ClusterState.getAccessName(target.getIndex()), target.getRestore().getFailure()));
+                  ClusterState.getAccessName(target.getIndex()),
+                  plan.globalState.isEmpty()
+                      ? ""
+                      : " except for the templates and policies of [include_global_state]",
+                  target.getRestore().getFailure()));
     }
     return target == null || !target.hasRestore();
   }

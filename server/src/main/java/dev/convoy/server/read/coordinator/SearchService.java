@@ -12,6 +12,7 @@ import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.read.local.MappingRead;
 import dev.convoy.server.read.local.SearchRead;
+import dev.convoy.server.rest.TargetResolver;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +28,42 @@ public record SearchService(ReadCoordinator coordinator, SearchPlanner planner) 
       RestRequest request,
       SearchRequest search,
       Function<CompletedRead<PartialResult>, T> finisher) {
+    if (search.searchAfter().isEmpty()) {
+      return searchUnchecked(request, search, finisher);
+    }
+    // The check needs a state that has the target, so it follows the search, which then repeats.
+    return searchUnchecked(
+            request,
+            search,
+            read -> {
+              NanosCursorCheck check =
+                  NanosCursorCheck.findCheck(
+                      search, () -> TargetResolver.resolveIndices(read.state(), request));
+              return check == null
+                  ? CompletableFuture.completedFuture(finisher.apply(read))
+                  : checkCursor(request, search, check)
+                      .thenCompose(_ -> searchUnchecked(request, search, finisher));
+            })
+        .thenCompose(Function.identity());
+  }
 
+  private CompletableFuture<?> checkCursor(
+      RestRequest request, SearchRequest search, NanosCursorCheck check) {
+    return searchUnchecked(
+        request,
+        check.createSearch(search.nowMillis()),
+        read -> {
+          if (read.getResult().matchCount() == 0 && read.failures().isEmpty()) {
+            throw check.createError();
+          }
+          return check;
+        });
+  }
+
+  private <T> CompletableFuture<T> searchUnchecked(
+      RestRequest request,
+      SearchRequest search,
+      Function<CompletedRead<PartialResult>, T> finisher) {
     return runSearch(
         ReadOptions.parse(request, false),
         search,
