@@ -33,6 +33,12 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
       Map.of(Priority.HIGH, -10, Priority.CRITICAL, -5, Priority.SECONDARY, 5, Priority.LOW, 10);
 
   /**
+   * Added to every nice value if the process may, so that the write path is the equal of a network
+   * tunnel at nice -10, and outranks the machine's ordinary processes.
+   */
+  private static final int PREFERRED_NICE_OFFSET = -5;
+
+  /**
    * From Linux 6.12, a thread that wakes preempts one with a longer slice. Earlier ones ignore it.
    */
   private static final long SHORT_SLICE_NANOS = 500_000;
@@ -52,6 +58,7 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
   private final long systemCall;
   private final BitSet cores = readAllowedCores();
   private final MethodHandle invoker;
+  private final int niceOffset;
 
   @SuppressWarnings("restricted")
   private LinuxScheduler(long systemCall) throws IOException {
@@ -62,6 +69,9 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
             linker.defaultLookup().findOrThrow("syscall"),
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
+    boolean mayUseOffset = trySetPriority(0, Priority.HIGH, PREFERRED_NICE_OFFSET);
+    trySetPriority(0, Priority.NORMAL, 0);
+    niceOffset = mayUseOffset ? PREFERRED_NICE_OFFSET : 0;
   }
 
   /** Returns null on another system, or if the operator has given the process a priority. */
@@ -123,11 +133,15 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
 
   @Override
   public boolean trySetPriority(int threadId, Priority priority) {
+    return trySetPriority(threadId, priority, niceOffset);
+  }
+
+  private boolean trySetPriority(int threadId, Priority priority, int offset) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
       attributes.set(JAVA_INT, POLICY_OFFSET, priority == Priority.IDLE ? SCHED_IDLE : SCHED_OTHER);
-      attributes.set(JAVA_INT, NICE_OFFSET, NICE_VALUES.getOrDefault(priority, 0));
+      attributes.set(JAVA_INT, NICE_OFFSET, NICE_VALUES.getOrDefault(priority, 0) + offset);
       attributes.set(
           JAVA_LONG,
           SLICE_OFFSET,

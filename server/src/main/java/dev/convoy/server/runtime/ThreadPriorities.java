@@ -64,10 +64,11 @@ final class ThreadPriorities {
       Pattern.compile("http|transport-searc|shard-worker|id-check|request-worker|thread-priority");
 
   /**
-   * Every record passes these single threads. As equals on a saturated node, each got a tenth of a
-   * core, and the node fell behind its leader.
+   * Every acknowledgement waits for these threads. As equals on a saturated node, each got a tenth
+   * of a core: a follower fell behind its leader, and a primary queued writes for seconds.
    */
-  private static final Pattern CRITICAL_NAMES = Pattern.compile("transport|replication|wal-write");
+  private static final Pattern CRITICAL_NAMES =
+      Pattern.compile("transport|replication|wal-write|write-worker");
 
   private static final Pattern COLLECTOR_NAMES = Pattern.compile("ZWorker|ZDriver");
   private static final Pattern SECONDARY_NAMES =
@@ -324,8 +325,9 @@ final class ThreadPriorities {
     } else if (COLLECTOR_NAMES.matcher(name).lookingAt()) {
       collectorThreadIds.add(threadId);
       priority = collectorPriority;
-    } else if (name.equals("load-sampler")) {
-      // Its delays must show a throttled process, and not the process's other threads.
+    } else if (name.equals("load-sampler") || name.equals("VM Thread")) {
+      // The sampler's delays must show a throttled process, and not the process's other threads.
+      // All threads wait for the VM thread at a safepoint.
       priority = Priority.HIGH;
     } else if (name.equals("ZDirector")) {
       scheduler.relaxTimers(threadId, DIRECTOR_TIMER_SLACK);

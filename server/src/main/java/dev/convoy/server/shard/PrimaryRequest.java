@@ -65,7 +65,8 @@ final class PrimaryRequest {
 
   /** Returns the executor of small requests, whose groups share a log frame and its messages. */
   static GroupingExecutor createGroups(ShardContext context) {
-    return new GroupingExecutor(context.workers, MAX_GROUP_WAIT, context.loop::runEnqueuedInline);
+    return new GroupingExecutor(
+        context.writeWorkers, MAX_GROUP_WAIT, context.loop::runEnqueuedInline);
   }
 
   /** Throws a 429 if {@code queue} is too long. Only a small request joins {@code groups}. */
@@ -98,7 +99,7 @@ final class PrimaryRequest {
       for (int count = Math.min(maxWorkerCount, itemCount / MIN_ITEMS_PER_WORKER);
           count > 1;
           count--) {
-        context.workers.execute(this::validateWrites);
+        context.writeWorkers.execute(this::validateWrites);
       }
     } catch (RejectedExecutionException _) {
       // The node is stopping, and this thread validates all writes.

@@ -32,6 +32,7 @@ final class ShardContext {
   final ProtocolLoop loop;
   final HeapBudgets budgets;
   final EngineResources engineResources;
+  final ExecutorService writeWorkers;
   final ExecutorService workers;
   final ExecutorService idCheckers;
   final ExecutorService flushers;
@@ -90,6 +91,7 @@ final class ShardContext {
             directory.getTermsDirectory(),
             budgets.termBufferBytes,
             shardId -> metadata.getState().indices().get(shardId.indexUuid()));
+    writeWorkers = executors.writeWorkers;
     workers = executors.shardWorkers;
     idCheckers = executors.idCheckers;
     flushers = executors.flushers;

@@ -64,6 +64,23 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   }
 
   @Test
+  void validationOutranksApplyingAndPacking() {
+    names.putAll(Map.of(5, "write-worker-0", 6, "shard-worker-0", 7, "packer-0"));
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
+
+    assertThat(assigned)
+        .containsAllEntriesOf(Map.of(5, Priority.CRITICAL, 6, Priority.URGENT, 7, Priority.NORMAL));
+  }
+
+  @Test
+  void threadThatRunsSafepointsHasTheHighestPriority() {
+    names.put(5, "VM Thread");
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
+
+    assertThat(assigned).containsEntry(5, Priority.HIGH);
+  }
+
+  @Test
   void backgroundWorkThatFillsTheSpareTimeStaysIdle() {
     runIntervals(100, 0, 0.5);
 
