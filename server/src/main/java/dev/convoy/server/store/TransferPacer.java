@@ -37,7 +37,7 @@ public final class TransferPacer {
   private long reservedUntilNanos;
   private long excessBusyNanos;
 
-  TransferPacer() {
+  public TransferPacer() {
     this(NodeExecutors.CORE_COUNT, System::nanoTime);
   }
 
@@ -49,7 +49,7 @@ public final class TransferPacer {
     reservedUntilNanos = writtenUntilNanos;
   }
 
-  /** Records an append to the write-ahead log. Only one thread may call it. */
+  /** Records an append to the write-ahead log. Calls must not be concurrent. */
   public void recordLogWrite(int byteCount, long nowNanos) {
     if (nowNanos - windowStartNanos > LOG_WINDOW.toNanos()) {
       windowStartNanos = nowNanos;

@@ -33,6 +33,7 @@ import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.server.store.CommitStore;
+import dev.convoy.server.store.TransferPacer;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
@@ -373,6 +374,9 @@ class DataNodeTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {CommitStore.class},
                 (_, method, arguments) -> {
+                  if (method.getName().equals("getPacer")) {
+                    return new TransferPacer();
+                  }
                   if (method.getName().equals("download")) {
                     Files.write(
                         Files.createDirectories((Path) arguments[1]).resolve(fileName.get()),
@@ -434,6 +438,9 @@ class DataNodeTest {
                         Files.write(
                             Files.createDirectories((Path) arguments[1]).resolve("part"),
                             new byte[1]);
+                    case "getPacer" -> {
+                      return new TransferPacer();
+                    }
                     case "runBetweenDownloads" -> ((Runnable) arguments[1]).run();
                     default -> {}
                   }
