@@ -20,6 +20,9 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,8 +40,12 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
   private final PrometheusMeterRegistry registry;
   private final MonitorRegistry monitor;
   private final Map<ResponseKey, Timer> timers = new ConcurrentHashMap<>();
+  private final ShardService shards;
   private final NodeConfig config;
   private final NodeStatisticsService.Sources sources;
+
+  /** The copies at the current scrape, which visits each of them once. */
+  private volatile CopySummary copies = new CopySummary(List.of());
 
   public NodeMetrics(
       NodeConfig config,
@@ -46,6 +53,7 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
       MetadataService metadata,
       ShardService shards,
       NodeStatisticsService.Sources sources) {
+    this.shards = shards;
     this.config = config;
     this.sources = sources;
     this.monitor = monitor;
@@ -57,7 +65,7 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
     monitor.addGauge("convoy.disk.free.bytes", sources.disk()::getFreeBytes);
     monitor.addGauge("convoy.disk.size.bytes", sources.disk()::getTotalBytes);
     addClusterGauges(metadata);
-    addCopyGauges(shards);
+    addCopyGauges();
   }
 
   @Override
@@ -75,6 +83,7 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
         setTrafficCounter("convoy.transport.messages", traffic, traffic.getMessageCount());
       }
     }
+    copies = new CopySummary(shards.listCopies());
     return RestResponse.ofText(CONTENT_TYPE, registry.scrape());
   }
 
@@ -102,26 +111,19 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
     monitor.addGauge("convoy.cluster.writable", () -> metadata.findWriteObstacle() == null ? 1 : 0);
   }
 
-  private void addCopyGauges(ShardService shards) {
+  private void addCopyGauges() {
     for (ShardService.State state : ShardService.State.values()) {
       monitor.addGauge(
           "convoy.copies",
-          () -> shards.listCopies().stream().filter(copy -> copy.getState() == state).count(),
+          () -> copies.countsByState.getOrDefault(state, 0),
           "state",
           state.name().toLowerCase(Locale.ROOT));
     }
-    monitor.addGauge(
-        "convoy.primaries",
-        () -> shards.listCopies().stream().filter(LocalCopy::isActivePrimary).count());
+    monitor.addGauge("convoy.primaries", () -> copies.primaryCount);
     monitor.addGauge(
         "convoy.max.staleness.seconds",
         () -> {
-          long nanos =
-              shards.listCopies().stream()
-                  .filter(copy -> copy.getState() == ShardService.State.STARTED)
-                  .mapToLong(LocalCopy::getStalenessNanos)
-                  .max()
-                  .orElse(0);
+          long nanos = copies.maxStalenessNanos;
           return nanos == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : nanos / 1e9;
         });
   }
@@ -132,6 +134,23 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
         .tag("status", Integer.toString(key.status))
         .serviceLevelObjectives(LATENCY_BUCKETS)
         .register(registry);
+  }
+
+  private static final class CopySummary {
+    final Map<ShardService.State, Integer> countsByState = new EnumMap<>(ShardService.State.class);
+    int primaryCount;
+    long maxStalenessNanos;
+
+    CopySummary(Collection<? extends LocalCopy> copies) {
+      for (LocalCopy copy : copies) {
+        ShardService.State state = copy.getState();
+        countsByState.merge(state, 1, Integer::sum);
+        primaryCount += copy.isActivePrimary() ? 1 : 0;
+        if (state == ShardService.State.STARTED) {
+          maxStalenessNanos = Math.max(maxStalenessNanos, copy.getStalenessNanos());
+        }
+      }
+    }
   }
 
   private record ResponseKey(String pattern, int status) {}

@@ -11,7 +11,6 @@ import dev.convoy.server.rest.IndexLookup;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
-import java.lang.ref.WeakReference;
 import java.util.Objects;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,34 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's lifecycle health checks, deletion log and clock monitor. */
 public final class LifecycleModule implements Closeable {
-  private static final int LARGE_INDEX_COUNT = 10_000;
-
-  /**
-   * A check visits every index, and most new states only record an upload. The references are weak,
-   * so that it retains no earlier catalog.
-   */
-  private record PolicyCheck(
-      WeakReference<?> indices,
-      WeakReference<?> resources,
-      long checkedAtNanos,
-      @Nullable String problem) {
-    @SuppressWarnings("ReferenceEquality") // A state shares the maps that it does not change.
-    boolean covers(ClusterState state) {
-      return resources.get() == state.resources()
-          && (indices.get() == state.indicesByName() || mayReuseForOtherIndices(state));
-    }
-
-    /** Every rollover changes the indices, and a scan of many takes too long for each scrape. */
-    private boolean mayReuseForOtherIndices(ClusterState state) {
-      return state.indices().size() >= LARGE_INDEX_COUNT
-          && System.nanoTime() - checkedAtNanos < TimeUnit.MINUTES.toNanos(1);
-    }
-  }
-
   private final MetadataService metadata;
   private final ClockMonitor clocks;
   private final ScheduledExecutorService scheduler;
-  private volatile @Nullable PolicyCheck policyCheck;
 
   public LifecycleModule(
       NodeConfig config,
@@ -97,23 +71,13 @@ public final class LifecycleModule implements Closeable {
 
   private @Nullable String findPolicyProblem() {
     ClusterState state = metadata.getState();
-    PolicyCheck check = policyCheck;
-    if (check == null || !check.covers(state)) {
-      var policies = new LifecyclePolicies(state);
-      check =
-          new PolicyCheck(
-              new WeakReference<>(state.indicesByName()),
-              new WeakReference<>(state.resources()),
-              System.nanoTime(),
-              state
-                  .indexTable()
-                  .selectByOutline(outline -> policies.findProblem(outline) != null)
-                  .map(policies::findProblem)
-                  .filter(Objects::nonNull)
-                  .findFirst()
-                  .orElse(null));
-      policyCheck = check;
-    }
-    return check.problem;
+    var policies = new LifecyclePolicies(state);
+    return state
+        .indexTable()
+        .selectByOutline(outline -> policies.findProblem(outline) != null)
+        .map(policies::findProblem)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 }
