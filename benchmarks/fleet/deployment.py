@@ -58,7 +58,7 @@ def build_node_configuration(fleet: Fleet, node: Machine, bind_host: str, data_d
 def start_node(fleet: Fleet, node: Machine, bind_host: str, data_directory: Path, log_directory: Path, java_options: str) -> None:
     configuration_path = log_directory / "node.yaml"
     configuration_path.write_text(json.dumps(build_node_configuration(fleet, node, bind_host, data_directory), indent=1))
-    java_options += f" -Xlog:async -Xlog:gc:file={log_directory}/gc.log:timemillis"
+    java_options += f" -Xlog:async -Xlog:gc,safepoint:file={log_directory}/gc.log:timemillis"
     start_server([str(fleet.convoy), "node", "--config", str(configuration_path)], {"CONVOY_JAVA_OPTS": java_options}, log_directory)
 
 

@@ -21,8 +21,8 @@ from inventory import NODE_ROLES, Fleet, Machine
 
 SAMPLE_INTERVAL_SECONDS = 5
 SAMPLES_PER_SCRAPE = 3
-# A node whose shard workers ran this long since the last sample takes writes, and is scraped at every sample.
-MIN_WORKER_SECONDS = 0.1
+# A node whose write workers ran this long since the last sample is a write primary, and is scraped at every sample.
+MIN_WORKER_SECONDS = 0.05
 PROBE_INTERVAL_SECONDS = 0.05
 PROBE_TIMEOUT_SECONDS = 2
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
@@ -118,7 +118,7 @@ def record_machine(fleet: Fleet, machine: Machine, bind_host: str, log_directory
     for sample_number in itertools.takewhile(lambda _: time.time() < deadline, itertools.count()):
         sample_time = round(time.time(), 2)
         counters = read_machine_counters() | thread_times.read_counters()
-        worker_seconds = counters.get("run.shard-worker", 0) - previous.get("run.shard-worker", 0)
+        worker_seconds = counters.get("run.write-worker", 0) - previous.get("run.write-worker", 0)
         if machine.role in NODE_ROLES and (sample_number % SAMPLES_PER_SCRAPE == 0 or worker_seconds > MIN_WORKER_SECONDS):
             with contextlib.suppress(OSError):
                 counters |= scrape_metrics(client, machine) | {"scrape_time": sample_time}
