@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 
 /** Runs searches over the current or pinned snapshots of a target, and renders their responses. */
@@ -32,19 +33,23 @@ public record SearchService(ReadCoordinator coordinator, SearchPlanner planner) 
       return searchUnchecked(request, search, finisher);
     }
     // The check needs a state that has the target, so it follows the search, which then repeats.
-    return searchUnchecked(
+    CompletableFuture<Supplier<CompletableFuture<T>>> continuation =
+        searchUnchecked(
             request,
             search,
             read -> {
               NanosCursorCheck check =
                   NanosCursorCheck.findCheck(
                       search, () -> TargetResolver.resolveIndices(read.state(), request));
-              return check == null
-                  ? CompletableFuture.completedFuture(finisher.apply(read))
-                  : checkCursor(request, search, check)
+              if (check == null) {
+                T result = finisher.apply(read);
+                return () -> CompletableFuture.completedFuture(result);
+              }
+              return () ->
+                  checkCursor(request, search, check)
                       .thenCompose(_ -> searchUnchecked(request, search, finisher));
-            })
-        .thenCompose(Function.identity());
+            });
+    return continuation.thenCompose(Supplier::get);
   }
 
   private CompletableFuture<?> checkCursor(
