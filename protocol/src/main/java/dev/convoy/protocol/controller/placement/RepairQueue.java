@@ -7,6 +7,7 @@ import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 
 /**
  * The shards whose placement may differ from the desired one. A scan rebuilds it. Frozen shards
@@ -84,8 +85,7 @@ public final class RepairQueue {
     return shards;
   }
 
-  private static void moveShards(
-      LinkedHashSet<ShardId> source, List<ShardId> target, int maxCount) {
+  private static void moveShards(SequencedSet<ShardId> source, List<ShardId> target, int maxCount) {
     for (int count = 0; count < maxCount && !source.isEmpty(); count++) {
       target.add(source.removeFirst());
     }
