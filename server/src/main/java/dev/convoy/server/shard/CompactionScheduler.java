@@ -139,7 +139,8 @@ final class CompactionScheduler implements AutoCloseable {
   }
 
   private void requestPass() {
-    if (hasPendingPass.compareAndSet(false, true)) {
+    if (!context.takeoverGrace.defersWork(System.nanoTime())
+        && hasPendingPass.compareAndSet(false, true)) {
       context.loop.execute(
           () -> {
             List<ShardId> activeShards = context.protocol.getReplication().listActiveShards();

@@ -15,6 +15,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.FieldTypeConflicts;
+import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.write.AcknowledgementQueue;
 import dev.convoy.protocol.write.RetryDetector;
 import dev.convoy.protocol.write.ShardWrite;
@@ -116,6 +117,10 @@ final class PrimaryWrites {
             view,
             context.metadata.getRequestLeases());
     this.retryDetector = new RetryDetector(view, epoch, copy.retriedRequests);
+    IndexInfo index = context.metadata.getState().findIndex(copy.getShardId().indexUuid());
+    if (term > 1 && index != null && Streams.isWriteIndex(context.metadata.getState(), index)) {
+      context.takeoverGrace.recordTakeover(System.nanoTime());
+    }
     // Runs after the copy has published this object.
     context.loop.execute(() -> context.activationWaiters.onActivated(copy.getShardId()));
   }

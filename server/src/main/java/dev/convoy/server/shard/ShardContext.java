@@ -14,6 +14,7 @@ import dev.convoy.server.monitor.WriteStageTimers;
 import dev.convoy.server.packing.FramePacking;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.runtime.TakeoverGrace;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.transport.Transport;
 import java.io.IOException;
@@ -44,6 +45,7 @@ final class ShardContext {
   final FramePacking packing;
   final TermDirectory terms;
   final WriteStageTimers writeStages;
+  final TakeoverGrace takeoverGrace;
   final CopyRegistry copies = new CopyRegistry();
   final CopyLeftovers leftovers = new CopyLeftovers(this);
   final DeletedShardErasure deletedShards = new DeletedShardErasure(this);
@@ -73,6 +75,13 @@ final class ShardContext {
       NodeExecutors executors)
       throws IOException {
     this.nodeName = nodeName;
+    this.takeoverGrace =
+        new TakeoverGrace(
+            () ->
+                budgets.isProductionSize()
+                    && commitStore != null
+                    && commitStore.getPacer().isNodeWritten(),
+            System.nanoTime());
     this.directory = directory;
     this.transport = transport;
     this.metadata = metadata;

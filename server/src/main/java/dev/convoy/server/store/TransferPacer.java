@@ -73,6 +73,10 @@ public final class TransferPacer {
     return operation;
   }
 
+  public boolean isNodeWritten() {
+    return nanoClock.getAsLong() - writtenUntilNanos < 0;
+  }
+
   /** Blocks until a transfer that has moved {@code byteCount} bytes may continue. */
   void waitAfterTransfer(int byteCount) {
     LockSupport.parkNanos(reserveDelayNanos(byteCount));
@@ -80,7 +84,7 @@ public final class TransferPacer {
 
   synchronized long reserveDelayNanos(int byteCount) {
     long nowNanos = nanoClock.getAsLong();
-    if (suspensionCount.get() > 0 || nowNanos - writtenUntilNanos >= 0) {
+    if (suspensionCount.get() > 0 || !isNodeWritten()) {
       return 0;
     }
     long idleNanos = Math.max(0, nowNanos - reservedUntilNanos);
