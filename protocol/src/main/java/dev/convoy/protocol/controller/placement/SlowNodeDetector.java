@@ -47,6 +47,9 @@ final class SlowNodeDetector {
   /** A handover stalls all bulks, so a primary stays while it is not this much slower than most. */
   private static final double MIN_STOLEN_LATENCY_RATIO = 2;
 
+  /** From this fraction on it leaves anyway, because its tail is long whatever its mean. */
+  private static final double MAX_TOLERATED_STOLEN_FRACTION = 0.35;
+
   /** Above this multiple of the median primary's rate, a primary may be slow due to its load. */
   private static final double MAX_RELATIVE_RATE = 1.5;
 
@@ -109,7 +112,10 @@ final class SlowNodeDetector {
           if (history.hasNewStealSample) {
             history.steals.addSample(
                 Math.max(
-                    history.stolenFraction / (history.isLoaded ? maxLoadedSteal : maxIdleSteal),
+                    toleratesSteal && history.stolenFraction < MAX_TOLERATED_STOLEN_FRACTION
+                        ? 0
+                        : history.stolenFraction
+                            / (history.isLoaded ? maxLoadedSteal : maxIdleSteal),
                     toleratesSteal
                         ? 0
                         : nodeLoads.getStolenShare(node.getName()) / maxStolenShare));

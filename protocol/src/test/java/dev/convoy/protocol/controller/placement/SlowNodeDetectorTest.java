@@ -31,6 +31,9 @@ class SlowNodeDetectorTest {
   private final String slowNode = listWriteShards().getFirst().getPrimary();
   private boolean primariesHandOver = true;
 
+  /** Answers over twice as late as the others, which is too early for SLOW_COMMITS. */
+  private String delayedNode = "";
+
   @Test
   void throttledNodeLosesItsPrimariesWithoutItsCooperation() {
     primariesHandOver = false;
@@ -117,6 +120,7 @@ class SlowNodeDetectorTest {
 
   @Test
   void primaryWithStealStaysWhileItsBackupsStart() {
+    delayedNode = slowNode;
     BiConsumer<String, NodeLoad.Builder> fault =
         (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 300 : 20);
     runRounds(5, this::addNoFault);
@@ -170,6 +174,7 @@ class SlowNodeDetectorTest {
 
   @Test
   void nodeWithStealKeepsOnlyRolledOverPrimariesAndGetsNoNewShard() {
+    delayedNode = slowNode;
     rollOverStreams();
     runRounds(5, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 300 : 20));
 
@@ -181,6 +186,15 @@ class SlowNodeDetectorTest {
 
     rollOverStreams();
     assertThat(listWriteShards()).flatMap(ShardPlacement::getVotersList).doesNotContain(slowNode);
+  }
+
+  @Test
+  void primaryThatAnswersAsFastAsOthersLeavesOnlyForHeavySteal() {
+    runRounds(30, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 300 : 20));
+    assertThat(listImpairments()).isEmpty();
+
+    runRounds(5, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 400 : 20));
+    assertThat(listImpairments()).isEqualTo(Map.of(slowNode, Impairment.CPU_STEAL));
   }
 
   @Test
@@ -215,6 +229,7 @@ class SlowNodeDetectorTest {
 
   @Test
   void impairmentLastsWhileStealIsNearItsThreshold() {
+    delayedNode = slowNode;
     runRounds(5, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 200 : 0));
     runRounds(200, (node, load) -> load.setStolenMillis(node.equals(slowNode) ? 120 : 0));
     assertThat(listImpairments()).containsOnlyKeys(slowNode);
@@ -283,6 +298,7 @@ class SlowNodeDetectorTest {
 
   @Test
   void loadedMachineIsComparedWithLoadedOnes() {
+    delayedNode = "home-0";
     List<String> loadedNodes = List.of("home-0", "home-1", "home-2");
     runRounds(
         10,
@@ -363,7 +379,7 @@ class SlowNodeDetectorTest {
         load.setIntervalMillis(1_000).setCoreCount(2).setCpuMillis(700).setRunnableMillis(1_000);
         load.getWritesBuilder()
             .setAnsweredCount(300)
-            .setLatencyMicros(5_000)
+            .setLatencyMicros(node.equals(delayedNode) ? 11_000 : 5_000)
             .setOfferedItemCount(25_000);
         addFault.accept(node, load);
         surveys.put(node, survey.build());
