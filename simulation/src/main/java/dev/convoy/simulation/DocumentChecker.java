@@ -3,6 +3,7 @@ package dev.convoy.simulation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.Json;
@@ -12,6 +13,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.merge.Conflict;
 import java.util.ArrayList;
@@ -95,6 +97,22 @@ final class DocumentChecker {
 
     boolean isDelete() {
       return operation.type == WriteItem.Type.DELETE;
+    }
+
+    Write withBranch(IndexOrigin start) {
+      var origin =
+          new Origin(
+              new Branch(start.getEpoch(), start.getIncarnation()), operation.origin.seqNo());
+      var moved =
+          new Operation(
+              operation.type,
+              operation.id,
+              origin,
+              operation.content,
+              operation.precedesJoin,
+              operation.isReplay,
+              operation.acknowledgement);
+      return new Write(shardId, generation, log, moved, number);
     }
 
     @Override
@@ -228,7 +246,10 @@ final class DocumentChecker {
                   .anyMatch(
                       write -> world.catalogs.localIndices.contains(write.shardId.indexUuid()));
           if (!rejectedIds.contains(id) && !wasLocal) {
-            writesByTarget.values().forEach(writes -> checkId(world, state, contents, id, writes));
+            writesByTarget
+                .values()
+                .forEach(
+                    writes -> checkId(world, state, contents, id, orderAtAdoption(state, writes)));
           }
         });
   }
@@ -282,9 +303,7 @@ final class DocumentChecker {
     if (isVersioned) {
       List<Write> covered = writes.stream().filter(isCovered).toList();
       writes.removeIf(write -> covered.stream().anyMatch(later -> isReorderedAs(write, later)));
-      isCovered =
-          isCovered.and(
-              write -> !isSupersededAtJoin(write, writes) && !mayBeRefusedAtJoin(write, writes));
+      isCovered = isCovered.and(write -> !isSupersededAtJoin(write, writes));
     }
     Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
@@ -363,18 +382,28 @@ final class DocumentChecker {
             .anyMatch(other -> other.operation.precedesJoin || hasValues(other, write));
   }
 
-  /** A joiner's document is checked at its adoption, against earlier writes that sort after it. */
-  private static boolean mayBeRefusedAtJoin(Write write, List<Write> writes) {
-    ExternalVersion version = write.operation.externalVersion();
-    return write.operation.precedesJoin
-        && version != null
-        && writes.stream()
-            .anyMatch(
-                other ->
-                    !other.operation.precedesJoin
-                        && !other.log.containsWrites(write.log)
-                        && other.operation.acknowledgement.version()
-                            >= version.value() + (version.allowsEqual() ? 1 : 0));
+  /**
+   * Moves a joiner's last write to the join branch of its hidden index if it has an external
+   * version, because the leader checks that version at the adoption. Only the writes that precede
+   * the join branch can then refuse it.
+   */
+  static List<Write> orderAtAdoption(ClusterState state, List<Write> writes) {
+    var ordered = new ArrayList<>(writes);
+    ordered.replaceAll(
+        write -> {
+          IndexInfo index = state.indices().get(write.shardId.indexUuid());
+          boolean isCheckedAtAdoption =
+              write.operation.precedesJoin
+                  && write.operation.externalVersion() != null
+                  && index != null
+                  && index.hasJoinBranch()
+                  && writes.stream()
+                      .noneMatch(
+                          later ->
+                              later.shardId.equals(write.shardId) && later.number > write.number);
+          return isCheckedAtAdoption ? write.withBranch(index.getJoinBranch()) : write;
+        });
+    return ordered;
   }
 
   private static boolean hasValues(Write later, Write earlier) {
