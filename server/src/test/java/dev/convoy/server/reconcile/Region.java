@@ -334,7 +334,7 @@ final class Region implements MergeHost, Closeable {
     return recordStepBytes(responses.getFirst());
   }
 
-  private void runSteps() throws IOException {
+  void runSteps() throws IOException {
     while (!steps.isEmpty()) {
       steps.remove().run();
     }
