@@ -44,6 +44,13 @@ public final class WriteErrors {
             .formatted(subject));
   }
 
+  /** Returns the 503 for a write that would miss a document in {@code omittedIndex}. */
+  public static ConvoyException createSplitNameError(String id, String omittedIndex) {
+    return ConvoyException.shardUnavailable(
+        "[%s]: a merge has split this name, and the document may be in [%s]; write to that index, or copy its documents and delete it"
+            .formatted(id, omittedIndex));
+  }
+
   public static boolean hasCode(WriteResult result, ErrorCode code) {
     return result instanceof WriteResult.Failure(ConvoyException error) && error.hasCode(code);
   }

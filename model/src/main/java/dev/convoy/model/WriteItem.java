@@ -56,13 +56,24 @@ public record WriteItem(
   }
 
   /**
-   * Returns this create without its source, for a backing index that has rolled over.
+   * Returns a create of this id without a source, for a backing index that has rolled over or
+   * another part of a split name.
    *
    * @param millis the timestamp that a conflicting document must have, or {@link #ANY_TIMESTAMP}
    */
   public WriteItem toIdCheck(long millis) {
     return new WriteItem(
-        type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0, null, Map.of(), millis, false);
+        Type.CREATE,
+        id,
+        UNCONDITIONAL,
+        UNCONDITIONAL,
+        buffer,
+        OMITTED_SOURCE,
+        0,
+        null,
+        Map.of(),
+        millis,
+        false);
   }
 
   /** Returns this write with a condition that does not wait for a former leader's tail. */

@@ -88,6 +88,9 @@ public enum Capability {
 
   /** A restored cluster takes the snapshots of its earlier UUIDs into its repository's catalog. */
   ADOPTED_SNAPSHOTS(FeatureLevel.CORRECTIONS),
+
+  /** The primary of a plain index answers id checks, which the writes to a split name send. */
+  PLAIN_ID_CHECKS(FeatureLevel.CORRECTIONS),
   ;
 
   private final FeatureLevel level;

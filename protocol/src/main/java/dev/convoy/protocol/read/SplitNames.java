@@ -17,16 +17,39 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The names under which writes were acknowledged that a read of the name does not reach. A merge
  * has moved them to a recovered name, or they went to the members of an alias that an index hides.
- * Such a read is incomplete until an operator has copied the documents and deleted one side.
+ * Such a read is incomplete until an operator has copied the documents and deleted one side, and a
+ * write that needs one of those documents is refused.
  */
 public final class SplitNames {
   private final List<Split> splits = new ArrayList<>();
-  private @Nullable String recoveredMember;
+
+  /** The aliases of which a merge has made the stream or index of their name a member. */
+  private final List<Split> recoveredMembers = new ArrayList<>();
+
+  /** Computes the names once per change of the indices or the resources. Thread-safe. */
+  public static final class Cache {
+    private volatile @Nullable Entry latest;
+
+    private record Entry(Object indices, Object resources, SplitNames names) {}
+
+    @SuppressWarnings("ReferenceEquality") // States share a map until one of its entries changes.
+    public SplitNames getNames(ClusterState state) {
+      Entry entry = latest;
+      if (entry == null
+          || entry.indices != state.indices()
+          || entry.resources != state.resources()) {
+        entry = new Entry(state.indices(), state.resources(), new SplitNames(state));
+        latest = entry;
+      }
+      return entry.names;
+    }
+  }
 
   /**
    * @param readTargets the streams and indices that a read of {@code name} has
@@ -81,10 +104,29 @@ public final class SplitNames {
 
   /** Describes a stream or index that a merge has made a member of the alias with its name. */
   public @Nullable String findRecoveredMember() {
-    return recoveredMember == null
-        ? null
-        : "a merge added [%s] to alias [%s], whose deletes and versions apply to one member only"
-            .formatted(recoveredMember, Names.getOriginalName(recoveredMember));
+    if (recoveredMembers.isEmpty()) {
+      return null;
+    }
+    Split split = recoveredMembers.getLast();
+    return "a merge added [%s] to alias [%s], whose deletes and versions apply to one member only"
+        .formatted(split.omittedTargets.getFirst(), split.name);
+  }
+
+  /**
+   * Returns the other streams and indices that hold documents which were written to the name of a
+   * write.
+   *
+   * @param target the index that takes the write
+   * @param isAliasMember whether the client named an alias of {@code target}
+   */
+  public List<String> listOmittedTargets(String target, boolean isAliasMember) {
+    return Stream.concat(splits.stream(), recoveredMembers.stream())
+        .filter(split -> split.affectsReads && split.readTargets.contains(target))
+        .filter(split -> split.name.equals(target) != isAliasMember)
+        .flatMap(split -> split.omittedTargets.stream())
+        .filter(omitted -> !omitted.equals(target))
+        .distinct()
+        .toList();
   }
 
   /**
@@ -125,7 +167,7 @@ public final class SplitNames {
         splits.add(new Split(name, List.of(name), List.of(target), true));
       }
     } else if (alias != null && Aliases.listTargets(alias).contains(target)) {
-      recoveredMember = target;
+      recoveredMembers.add(new Split(name, Aliases.listTargets(alias), List.of(target), true));
     } else if (alias != null && !state.changes().containsKey(ChangeKeys.forAlias(name, target))) {
       splits.add(new Split(name, Aliases.listTargets(alias), List.of(target), true));
     }

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.write;
 
 import static dev.convoy.model.WriteErrors.hasCode;
+import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
@@ -171,7 +172,13 @@ public final class BulkWrite {
         checks,
         () -> {
           List<ShardBatch> comparisons = new ArrayList<>();
-          checks.forEach(batch -> applyCheckResults(plan.state, batch, comparisons));
+          for (ShardBatch batch : checks) {
+            if (batch.index.getStream().isEmpty()) {
+              applySplitCheckResults(batch);
+            } else {
+              applyCheckResults(plan.state, batch, comparisons);
+            }
+          }
           if (comparisons.isEmpty()) {
             continuation.run();
           } else {
@@ -197,6 +204,16 @@ public final class BulkWrite {
               continuation.run();
             });
     operation.start(hasFilledRecords);
+  }
+
+  /** Fails the items whose id is in another part of their split name, or could not be checked. */
+  private static void applySplitCheckResults(ShardBatch batch) {
+    for (int i = 0; i < batch.items.size(); i++) {
+      if (!isGenerationClosed(batch.getResult(i))) {
+        String id = requireNonNull(batch.writes.get(i).id());
+        batch.items.get(i).fail(WriteErrors.createSplitNameError(id, batch.index.getName()));
+      }
+    }
   }
 
   /**

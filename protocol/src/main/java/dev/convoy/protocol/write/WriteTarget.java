@@ -261,7 +261,7 @@ final class WriteTarget {
     return canAppend(write) || write.externalVersion() != null;
   }
 
-  private static boolean canAppend(WriteItem write) {
+  static boolean canAppend(WriteItem write) {
     return switch (write.type()) {
       case CREATE -> true;
       case INDEX -> write.ifSeqNo() == WriteItem.UNCONDITIONAL;

@@ -86,6 +86,10 @@ class SplitNamesTest extends TwoClusterTestCase {
     var names = new SplitNames(east.getState());
     assertThat(names.findProblem()).isNull();
     assertThat(names.findRecoveredMember()).contains("orders-recovered-");
+    assertThat(names.listOmittedTargets("orders-2", /* isAliasMember= */ true))
+        .singleElement()
+        .matches(target -> target.startsWith("orders-recovered-"));
+    assertThat(names.listOmittedTargets("orders-2", /* isAliasMember= */ false)).isEmpty();
   }
 
   /** Returns the name that home's index gets. */

@@ -94,6 +94,46 @@ class BulkWriteTest implements WriteHost {
     snapshot.addStreamsBuilder().setName("events").addIndexUuids(2).addIndexUuids(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteOfASplitNameRunsOnlyIfTheOtherPartLacksItsId(boolean isInOtherPart)
+      throws IOException {
+    splitOrders(FeatureLevel.CORRECTIONS);
+    BulkItem delete = createItem(DELETE, "orders", "a");
+    startBulk(delete);
+    ShardWrite check = sentWrites.getLast().write;
+    var admission = new WriteAdmission(getState(), check.shardId(), 1, new StoredEvents(), leases);
+    var answer = (WriteAdmission.Answer) admission.admitWrite(getState(), check);
+
+    answerLastWrite(isInOtherPart ? answer.results().getFirst() : WriteErrors.ROLLED_OVER);
+
+    assertThat(delete.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isEqualTo(isInOtherPart);
+    assertThat(sentWrites.stream().map(sent -> sent.write.shardId().indexUuid()))
+        .isEqualTo(isInOtherPart ? List.of(4L) : List.of(4L, 1L));
+  }
+
+  @Test
+  void splitNameTakesOnlyPutsUntilEveryPrimaryAnswersItsChecks() {
+    splitOrders(FeatureLevel.CAPABILITIES);
+    BulkItem update = createItem(WriteItem.Type.UPDATE, "orders", "a");
+
+    startBulk(update, createItem(INDEX, "orders", "b"));
+
+    assertThat(update.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
+    assertThat(listSentIds()).containsExactly("b");
+  }
+
+  @Test
+  void deleteOfASplitNameWaitsForTheTailOfTheOtherPart() {
+    splitOrders(FeatureLevel.CORRECTIONS).setIncomplete(true);
+    BulkItem delete = createItem(DELETE, "orders", "a");
+
+    startBulk(delete);
+
+    assertThat(delete.hasFailedWith(ErrorCode.TAIL_OUTSTANDING)).isTrue();
+    assertThat(sentWrites).isEmpty();
+  }
+
   @Test
   void itemIsNotSentAfterOneOfItsIdThatMayStillBeLogged() {
     BulkItem earlier = createItem(INDEX, "orders", "a");
@@ -519,6 +559,11 @@ class BulkWriteTest implements WriteHost {
         new ShardWrite(shardId, 1, new RequestId(1, 1), ShardWrite.FIRST_ATTEMPT, List.of(check));
     var admission = new WriteAdmission(getState(), shardId, 1, new StoredEvents(), leases);
     return ((WriteAdmission.Answer) admission.admitWrite(getState(), write)).results().getFirst();
+  }
+
+  private IndexInfo.Builder splitOrders(FeatureLevel level) {
+    snapshot.getClusterBuilder().setFeatureLevel(level.getNumber());
+    return addIndex(4, "orders-recovered-0123456789abcdef-e1");
   }
 
   private IndexInfo.Builder addIndex(long uuid, String name) {

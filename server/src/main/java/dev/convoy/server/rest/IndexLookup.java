@@ -19,15 +19,14 @@ public final class IndexLookup {
   /** Each change of an index allocates the slots anew, and a search needs few. */
   private static final int MAX_SLOT_COUNT = 4_096;
 
+  private static final SplitNames.Cache SPLIT_NAMES = new SplitNames.Cache();
+
   private static volatile IndexLookup current = new IndexLookup(Map.of());
 
   private final Map<Long, IndexInfo> indices;
   private final AtomicReferenceArray<@Nullable IndexInfo> slots;
   private volatile @Nullable Boolean hasIncompleteIndex;
   private volatile @Nullable SortedMap<String, IndexInfo> plainIndices;
-  private volatile @Nullable CachedSplitNames splitNames;
-
-  private record CachedSplitNames(Object resources, SplitNames names) {}
 
   private IndexLookup(Map<Long, IndexInfo> indices) {
     this.indices = indices;
@@ -80,16 +79,8 @@ public final class IndexLookup {
     return result;
   }
 
-  /** Computed once per change of the indices or the resources. */
-  @SuppressWarnings("ReferenceEquality") // States share the map until a resource changes.
   public static SplitNames getSplitNames(ClusterState state) {
-    IndexLookup lookup = getLookup(state);
-    CachedSplitNames cached = lookup.splitNames;
-    if (cached == null || cached.resources != state.resources()) {
-      cached = new CachedSplitNames(state.resources(), new SplitNames(state));
-      lookup.splitNames = cached;
-    }
-    return cached.names;
+    return SPLIT_NAMES.getNames(state);
   }
 
   @SuppressWarnings("ReferenceEquality") // States share the map until an index changes.

@@ -18,6 +18,7 @@ import dev.convoy.server.copy.WriterTask;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +132,9 @@ final class PrimaryView implements WriteAdmission.Documents, RetryDetector.Log {
               ? null
               : new WriteAdmission.Document(
                   stored.version(),
-                  timestamps.findMillis(stored.source(), 0, stored.source().length)));
+                  index.getStream().isEmpty()
+                      ? OptionalLong.empty()
+                      : timestamps.findMillis(stored.source(), 0, stored.source().length)));
     }
     return documents;
   }
