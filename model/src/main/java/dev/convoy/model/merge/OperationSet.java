@@ -162,7 +162,22 @@ public record OperationSet(List<RecordedOperation> operations) {
             && listDocumentOperations().stream()
                 .anyMatch(earlier -> !earlier.isExternal() || !earlier.hasSameBranch(next));
     return (hidesValues ? attachValues(source.get()) : this)
-        .computeUnion(new OperationSet(List.of(next)));
+        .computeUnion(new OperationSet(List.of(next)))
+        .limitExternalValues();
+  }
+
+  /**
+   * Keeps the values of only the last {@link #MAX_EXTERNAL_PUTS} puts with an external version. A
+   * join must first mark its refusals, since the put that stays in effect can precede any number.
+   */
+  public OperationSet limitExternalValues() {
+    List<RecordedOperation> puts =
+        streamOperations()
+            .filter(operation -> operation.isExternal() && !operation.values().isEmpty())
+            .toList();
+    return puts.size() <= MAX_EXTERNAL_PUTS
+        ? this
+        : eraseValues(puts.subList(0, puts.size() - MAX_EXTERNAL_PUTS)::contains);
   }
 
   public OperationSet computeUnion(OperationSet other) {
@@ -249,7 +264,6 @@ public record OperationSet(List<RecordedOperation> operations) {
     var laterPaths = new HashSet<FieldPath>();
     var laterInBranch = new ArrayList<RecordedOperation>();
     boolean precedesInternalBase = false;
-    int externalPutCount = 0;
     for (RecordedOperation candidate : sorted.reversed()) {
       laterInBranch.removeIf(later -> !later.hasSameBranch(candidate));
       boolean isLastOfKind =
@@ -270,12 +284,9 @@ public record OperationSet(List<RecordedOperation> operations) {
                   : candidate.paths().stream()
                       .filter(path -> !path.isOverwrittenBy(laterPaths))
                       .toList());
-      if (isObsolete
-          || !operation.setsValues()
-          || (operation.isExternal() && externalPutCount >= MAX_EXTERNAL_PUTS)) {
+      if (isObsolete || !operation.setsValues()) {
         operation = operation.withValues(ByteString.EMPTY);
       }
-      externalPutCount += operation.isExternal() && !operation.values().isEmpty() ? 1 : 0;
       if (isLastOfKind || !operation.paths().isEmpty() || highest.contains(operation.origin())) {
         kept.add(operation);
       }

@@ -37,7 +37,7 @@ final class VersionJoin {
             .computeUnion(offeredOperations.attachValues(offered.source()));
     var check = new VersionCheck();
     union.operations().forEach(check::addOperation);
-    OperationSet checked = markRefused(union, check.refused);
+    OperationSet checked = markRefused(union, check.refused).limitExternalValues();
     // The join takes the source of its first matching side, which should have the client's bytes.
     boolean isOwnFirst = !hasRefusedOperation(own, checked);
     DocumentRecord joined =

@@ -83,6 +83,33 @@ class VersionedMergeTest extends ThreeRegionTestCase {
   }
 
   @Test
+  void highestVersionOfATailOutlastsLowerOnesOfManyBranches() throws IOException {
+    home.writeVersioned(INDEX, "a", "{'v':100}", new ExternalVersion(100, false));
+    for (int epoch = 2; epoch < 10; epoch++) {
+      startEpoch(east, epoch);
+      east.writeVersioned(
+          INDEX, "a", "{'v':%d}".formatted(epoch), new ExternalVersion(epoch, false));
+    }
+
+    east.importTail(home);
+
+    assertThat(east.findSource("a")).isEqualTo("{'v':100}");
+  }
+
+  /** The result is that of the order in which the tail comes last. */
+  @Test
+  void tailThatArrivesAfterTheErasureOfReplacedValuesKeepsItsHigherVersion() throws IOException {
+    home.writeVersioned(INDEX, "a", "{'v':10}", new ExternalVersion(10, false));
+    east.write(INDEX, "a", "{'user':1}");
+    east.writeVersioned(INDEX, "a", "{'v':5}", new ExternalVersion(5, false));
+    compactLogIf(true, east);
+
+    east.importTail(home);
+
+    assertThat(east.findSource("a")).isEqualTo("{'v':10}");
+  }
+
+  @Test
   void refusedPutStaysRefusedWhenItsHolderIsJoinedAgainAfterACompaction() throws IOException {
     home.writeVersioned(INDEX, "a", "{'v':5}", new ExternalVersion(5, false));
     home.write(UPDATE, "a", "{'doc':{'home':1}}");
