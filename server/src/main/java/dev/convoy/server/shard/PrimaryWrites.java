@@ -7,6 +7,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.ClusterInfo;
@@ -98,8 +99,10 @@ final class PrimaryWrites {
    * invalidate a document whose fields it adds.
    *
    * @param revalidation completes once the write that requested it has been validated again
+   * @param precedesRollover whether that write found a write index
    */
-  private record MappingUpdate(Set<String> ids, CompletableFuture<?> revalidation) {}
+  private record MappingUpdate(
+      Set<String> ids, CompletableFuture<?> revalidation, boolean precedesRollover) {}
 
   PrimaryWrites(ShardContext context, HostedCopy copy, long term, long inheritedEnd) {
     this.context = context;
@@ -265,7 +268,7 @@ final class PrimaryWrites {
       resubmitAfter(copy.waitUntilApplied(view.getPreparedEnd(), APPLY_TIMEOUT), submission);
       return;
     }
-    switch (admission.admitWrite(state, write)) {
+    switch (admission.admitWrite(state, write, findEarlierUpdate(submission))) {
       case WriteAdmission.Refuse(ShardWriteResponse response) ->
           submission.responder.accept(response);
       case WriteAdmission.Answer(List<WriteResult> results) ->
@@ -275,6 +278,17 @@ final class PrimaryWrites {
       case WriteAdmission.Validate validation ->
           validateWrite(state.cluster(), submission, write, validation);
     }
+  }
+
+  private WriteAdmission.EarlierUpdate findEarlierUpdate(Submission submission) {
+    if (mappingUpdate == null
+        || !mappingUpdate.precedesRollover
+        || mappingUpdate.revalidation.isDone()) {
+      return WriteAdmission.EarlierUpdate.NONE;
+    }
+    return mappingUpdate.equals(submission.requestedUpdate)
+        ? WriteAdmission.EarlierUpdate.OWN
+        : WriteAdmission.EarlierUpdate.OTHER;
   }
 
   private void validateWrite(
@@ -368,7 +382,9 @@ final class PrimaryWrites {
                 });
     mappingUpdate =
         new MappingUpdate(
-            Set.copyOf(listIds(submission.write)), scheduleResubmission(precondition, submission));
+            Set.copyOf(listIds(submission.write)),
+            scheduleResubmission(precondition, submission),
+            !index.getStream().isEmpty() && !RunningTime.isRolledOver(index));
     submission.requestedUpdate = mappingUpdate;
   }
 
