@@ -137,7 +137,7 @@ final class RaftDirectory implements Closeable {
   /** Prepares the checked files of {@code group} for Ratis. The caller closes the result. */
   RaftFileSync prepareGroup(RaftGroupInfo group, RaftRecovery recovery) throws IOException {
     Path current = getGroupDirectory(group.uuid()).resolve("current");
-    recordLostEntry(recovery.findLostEntry());
+    retainLostEntry(recovery);
     // Without the members file, a group's directory would pass for one of the first release.
     writeMembers(group.uuid(), group.members());
     recovery.repairFiles();
@@ -165,7 +165,7 @@ final class RaftDirectory implements Closeable {
   }
 
   /**
-   * Returns the last entry that was synced before this process found the log damaged or cut short,
+   * Returns the last entry that was synced before a start found the log damaged or cut short,
    * {@link LogEntryId#NONE} if it has abandoned the log, or null if it knows of neither.
    */
   @Nullable LogEntryId findLostEntry() {
@@ -291,6 +291,7 @@ final class RaftDirectory implements Closeable {
   Path quarantineFiles() throws IOException {
     try {
       recordLostEntry(readSyncedEntry());
+      recordLostEntry(RaftSyncMarker.readEntry(getLostEntryFile()));
     } catch (UnreadableFileException _) {
       // The end of the log stays unknown, as after the loss of the marker.
     }
@@ -359,6 +360,32 @@ final class RaftDirectory implements Closeable {
     return RaftFileAccess.readFileIfExists(root.resolve(MARKER_GUARD_NAME)) == null
         ? null
         : RaftSyncMarker.readEntry(getMarkerFile());
+  }
+
+  /**
+   * Keeps the {@link #findLostEntry lost entry} in a file of its own until a start finds the log
+   * beyond it. The start moves the marker back to the end of the log.
+   */
+  private void retainLostEntry(RaftRecovery recovery) throws IOException {
+    Path file = getLostEntryFile();
+    LogEntryId stored = RaftSyncMarker.readEntry(file);
+    if (stored != null && stored.compareTo(recovery.getLastEntry()) > 0) {
+      recordLostEntry(stored);
+    } else {
+      Files.deleteIfExists(file);
+    }
+    LogEntryId found = recovery.findLostEntry();
+    if (found != null && (stored == null || found.compareTo(stored) > 0)) {
+      recordLostEntry(found);
+      try (var marker = new RaftSyncMarker(file)) {
+        marker.writeEntry(found);
+      }
+      DurableFiles.syncDirectory(root);
+    }
+  }
+
+  private Path getLostEntryFile() {
+    return root.resolve("lost-entry");
   }
 
   private void recordLostEntry(@Nullable LogEntryId entry) {

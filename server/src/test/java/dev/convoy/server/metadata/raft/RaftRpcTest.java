@@ -94,6 +94,25 @@ class RaftRpcTest {
   }
 
   @Test
+  void lostEntryOutlastsARestart(@TempDir Path root) throws Exception {
+    NodeConfig config = ConfigParser.parse("{cluster_name: home, node_name: a, data_dir: a}", root);
+    var lostEntry = new LogEntryId(2, 7);
+    for (int startCount = 0; startCount < 3; startCount++) {
+      try (var executors = TestRuntime.createExecutors();
+          var directory = new RaftDirectory(config, "", Set.of("a", "b", "c"))) {
+        startMember(config, directory, executors).close();
+
+        assertThat(directory.findLostEntry()).isEqualTo(startCount == 0 ? null : lostEntry);
+        if (startCount == 0) {
+          try (var marker = new RaftSyncMarker(directory.getMarkerFile())) {
+            marker.writeEntry(lostEntry);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void markerFollowsTheLogBeforeEachAnswer(@TempDir Path root) throws Exception {
     NodeConfig config = ConfigParser.parse("{cluster_name: home, node_name: a, data_dir: a}", root);
     try (var executors = TestRuntime.createExecutors();
