@@ -6,7 +6,7 @@ Status: fixed
 - **How it showed.** Home acknowledged a text in a new field, and the successor mapped that field as a number. After the merge, `exists` with the write's token got 200 without the document. A document with a refused `@timestamp` was missing from every complete read.
 - **Cause.** The join left the value unindexed, or the document in `convoy-conflicts`, and only that stream said so.
 - **Fix.** Before such a step is logged, the catalog lists the index and the paths (`UnindexedPaths`). Followers mirror the list, and a merge of catalogs unites it. A read that can depend on a listed path is `incomplete`.
-  It gets 503 if it demands freshness or has a token from before the merge. Health names the fields, and `accept_loss` clears the list.
+  It gets 503 if it demands freshness or has a token from before the merge. Health names the fields, and [an operator](consent-1-accepted-region-clears-unindexed-values.md) clears the list.
 - **Rejected.** Marking the whole index: one odd value would stop every fresh read of a stream. Finding the read fields by compiling the query: a path below a leaf, or one that `strict` refused, compiles to nothing. `FieldMentions` reads the request's text instead, and errs towards `incomplete`.
 - **Cost.** After such a merge, fresh reads of those fields need an operator or `allow_incomplete`, and so do fresh scrolls and `_delete_by_query` of that name. Other reads test one empty list.
 - **Not covered.** Merges below feature level 5 leave only their conflict entries. For restores, see [archive-4](archive-4-restore-forgets-unindexed-values.md).

@@ -40,7 +40,7 @@ def run_scenario(cluster: Cluster, home: int, east: int, west: int) -> tuple[boo
         if "tail" not in ids and (status == 200 or not freshness["incomplete"]):
             return True, f"on port {port}, the search with the token of `tail` got {status} and {ids}, and one without it {freshness}"
     checks = [problem["check"] for problem in call_api(leader, "GET", "/_cluster/health").get("problems", [])]
-    call_api(leader, "POST", "/_failover/accept_loss")
+    call_api(leader, "POST", "/_failover/accept_loss?unindexed_values=true")
     is_cleared = wait_until(lambda: all(search_ids(port, token)[0] == 200 for port in (home, east, west)), 60) is not None
     return (("unindexed_values" in checks) == IS_CONTROL or not is_cleared,
             f"the search with the token of `tail` got {status} and {ids}; health had {checks}; accept_loss ended the refusal: {is_cleared}")

@@ -41,7 +41,7 @@ def run_scenario(cluster: Cluster, home: int, east: int) -> tuple[bool, str]:
             call_api(east, "PUT", f"/{name}/_doc/tail", {"weight": 90})
         for row in call_api(east, "GET", "/_cat/indices/orders-recovered-*?format=json"):
             call_api(east, "DELETE", "/" + row["index"])
-        call_api(east, "POST", "/_failover/accept_loss")
+        call_api(east, "POST", "/_failover/accept_loss?unindexed_values=true")
         wait_until(lambda: not call_api(east, "GET", "/orders,parcels/_count?q=weight:90")["_freshness"]["incomplete"], 60, "live reads are complete")
     pages = {name: search_pin(east, pin["id"]) for name, pin in pins.items()}
     return any("tail" not in ids and not is_incomplete for ids, is_incomplete in pages.values()), f"the pages have (ids, incomplete) {pages}"

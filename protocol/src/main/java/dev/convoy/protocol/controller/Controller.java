@@ -275,6 +275,7 @@ public final class Controller {
       case ACCEPT_METADATA_ROLLBACK -> MetadataRollbacks.acceptRollback(transaction);
       case RECORD_UNINDEXED_VALUES ->
           UnindexedPaths.record(transaction, command.getRecordUnindexedValues());
+      case ACCEPT_UNINDEXED_VALUES -> UnindexedPaths.clearEntries(transaction);
       case ACCEPT_LOSS -> TailSources.acceptLoss(transaction);
       case SNAPSHOT -> SnapshotCommands.apply(transaction, command.getSnapshot(), result);
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");

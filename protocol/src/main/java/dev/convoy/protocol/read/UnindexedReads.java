@@ -60,7 +60,7 @@ public final class UnindexedReads {
       IndexInfo index = state.findIndex(entry.getIndexUuid());
       if (index != null) {
         return describeEntry(index, entry)
-            + ". Correct them, and send POST /_failover/accept_loss to the leader once it awaits no former leader";
+            + ". Correct them, and send POST /_failover/accept_loss?unindexed_values=true to the leader";
       }
     }
     return null;

@@ -151,7 +151,7 @@ class MergeByOriginTest {
     assertThatThrownBy(() -> east.post("/parcels/_count?max_staleness=5s", query))
         .hasMessageContaining("could not index values of [weight]");
 
-    east.post("/_failover/accept_loss", null);
+    east.post("/_failover/accept_loss?unindexed_values=true", null);
 
     for (RestClient client : List.of(east, home)) {
       waitUntilAsserted(

@@ -94,6 +94,12 @@ public final class Completeness {
     trackLineage(transaction);
     LeadershipInfo source = leader.getLeadership();
     EpochProofs.mergeRecords(transaction, source.getEpochsList());
+    ClusterInfo follower = transaction.getCluster();
+    if (follower.getCatalog().hasDiscardingBranch()
+        && source.getCompletionId() != follower.getLeadership().getCompletionId()) {
+      // The leader may have lost more. With a wrong clock, its new branch is not above the last.
+      transaction.updateCluster(cluster -> cluster.getCatalogBuilder().clearDiscardingBranch());
+    }
     transaction.updateCluster(
         cluster ->
             cluster

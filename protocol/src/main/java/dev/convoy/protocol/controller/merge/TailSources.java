@@ -237,7 +237,6 @@ public final class TailSources {
     }
     RoleChanges.finishChange(transaction);
     Completeness.acceptLoss(transaction);
-    UnindexedPaths.acceptLoss(transaction);
     for (IndexInfo index : transaction.getState().indices().values()) {
       if (index.getIncomplete()) {
         transaction.putIndex(

@@ -9,6 +9,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.UnindexedValues;
 import dev.convoy.protocol.controller.catalog.FieldTypeConflicts;
+import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog's list of the acknowledged values that merges could not index. An entry commits
- * before its documents do, and stays until {@code accept_loss} or the end of its index.
+ * before its documents do, and stays until {@link #clearEntries} or the end of its index.
  */
 public final class UnindexedPaths {
   /** Beyond these, an entry has only the empty path. */
@@ -102,7 +103,11 @@ public final class UnindexedPaths {
     }
   }
 
-  static void acceptLoss(Transaction transaction) {
+  /** An operator's consent. It is separate from that to a region's loss, and gives up no tail. */
+  public static void clearEntries(Transaction transaction) {
+    if (!Leadership.isLeader(transaction.getCluster())) {
+      throw Following.createWriteError(transaction.getCluster(), "_failover/accept_loss");
+    }
     if (!listEntries(transaction.getCluster()).isEmpty()) {
       transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().clearUnindexedValues());
     }

@@ -115,6 +115,26 @@ class AbandonedTailsTest {
     assertThat(AbandonedTails.getRestoredLeader(partner.getState().cluster())).isEmpty();
   }
 
+  @Test
+  void consentDoesNotCoverARestoreToALowerIncarnation() {
+    home.update(Completeness::trackLineage);
+    home.create("shared");
+    ClusterState backup = home.getState();
+    home.update(transaction -> Incarnations.beginAbove(transaction, 0));
+    partner.follow(home, "*");
+    mirrorLimitedSnapshot(home);
+    partner.update(TailSources::acceptLoss);
+    assertThat(AbandonedTails.getBranches(partner.getState().cluster()))
+        .isNotEqualTo(AbandonedBranches.NONE);
+
+    home.restoreState(backup);
+    home.update(Completeness::markComplete);
+    mirrorLimitedSnapshot(home);
+
+    assertThat(AbandonedTails.getBranches(partner.getState().cluster()))
+        .isEqualTo(AbandonedBranches.NONE);
+  }
+
   private void mirrorLimitedSnapshot(ControllerFixture leader) {
     MetadataDelta.Builder snapshot = leader.exportCatalog(0, "partner").toBuilder().clearChanges();
     snapshot

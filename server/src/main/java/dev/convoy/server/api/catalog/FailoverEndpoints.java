@@ -2,6 +2,7 @@ package dev.convoy.server.api.catalog;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
@@ -64,12 +65,24 @@ public final class FailoverEndpoints {
                 .promote(request.getBoolean("force", false))
                 .thenCompose(
                     _ -> waitUntilWritable(System.nanoTime() + LEASE_WAIT_TIMEOUT.toNanos())));
-    router.add("POST", "/_failover/accept_loss", Privilege.ADMIN, Set.of(), this::acceptLoss);
+    router.add(
+        "POST",
+        "/_failover/accept_loss",
+        Privilege.ADMIN,
+        Set.of("unindexed_values"),
+        this::acceptLoss);
     router.add("POST", "/_failover/mark_restored", Privilege.ADMIN, Set.of(), _ -> markRestored());
   }
 
   /** A restricted follower consents to what its leader lacks, so it needs the current leader. */
   private CompletableFuture<RestResponse> acceptLoss(RestRequest request) {
+    if (request.getBoolean("unindexed_values", false)) {
+      if (!Capability.UNINDEXED_VALUES.isActive(metadata.getState().cluster())) {
+        throw ConvoyException.illegalArgument("[unindexed_values] needs feature level 5");
+      }
+      return CatalogEndpoints.submitCommands(
+          metadata, List.of(Command.newBuilder().setAcceptUnindexedValues(true)));
+    }
     return CatalogBarrier.poll(
             () -> {
               ClusterInfo cluster = metadata.getState().cluster();
