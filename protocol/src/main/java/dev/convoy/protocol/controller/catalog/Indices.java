@@ -104,8 +104,11 @@ public final class Indices {
 
   /** Fails above the limit, with a 429 if only the copies of deleted indices exceed it. */
   public static void checkShardLimit(Transaction transaction) {
-    checkLiveShardLimit(transaction);
     int limit = ClusterSettings.getMaxShardCount(transaction.getCluster());
+    if (transaction.getState().shards().size() > limit) {
+      RetainedDeletions.releaseAtLimit(transaction);
+    }
+    checkLiveShardLimit(transaction);
     if (transaction.getState().shards().size() > limit) {
       throw new ConvoyException(
           ErrorCode.CATALOG_FULL,
@@ -116,10 +119,15 @@ public final class Indices {
     }
   }
 
-  /** Ignores the copies that are kept for a successor, which must not delay a rollover. */
+  /**
+   * Ignores the copies that are kept for a successor. They neither delay a rollover nor end a
+   * snapshot.
+   */
   public static void checkLiveShardLimit(Transaction transaction) {
     int limit = ClusterSettings.getMaxShardCount(transaction.getCluster());
-    if (transaction.getState().shards().size() <= limit) {
+    int shardCount = transaction.getState().shards().size();
+    if (shardCount <= limit
+        || shardCount - RetainedDeletions.countSuccessorShards(transaction) <= limit) {
       return;
     }
     RetainedDeletions.releaseAtLimit(transaction);

@@ -178,6 +178,14 @@ public final class RetainedDeletions {
         .forEach(transaction::removeIndex);
   }
 
+  /** Returns the shard count of the retained indices that {@link #releaseAtLimit} leaves. */
+  public static int countSuccessorShards(Transaction transaction) {
+    return transaction.getState().listDeletedIndices().stream()
+        .filter(index -> isNeededBySuccessor(transaction, index))
+        .mapToInt(IndexInfo::getShardCount)
+        .sum();
+  }
+
   public static void releaseAll(Transaction transaction) {
     transaction.getState().listDeletedIndices().forEach(transaction::removeIndex);
   }

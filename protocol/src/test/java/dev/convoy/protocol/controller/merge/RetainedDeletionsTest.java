@@ -448,6 +448,33 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
   }
 
   @Test
+  void copiesForASuccessorEndNoSnapshotAtARollover() {
+    home.update(
+        transaction ->
+            transaction
+                .getState()
+                .nodes()
+                .values()
+                .forEach(
+                    node ->
+                        transaction.putNode(node.toBuilder().setRestoresFromCopies(true).build())));
+    home.putStreamTemplate("{}");
+    home.create(STREAM);
+    home.create("undeletable");
+    long snapshotUuid = home.getIndex("undeletable").getUuid();
+    home.deleteIndex("undeletable");
+    exchangeCatalogs(home, east);
+    home.advance(Duration.ofSeconds(1));
+    home.putSetting("cluster.max_shards", "3");
+    home.deleteIndex("orders");
+
+    home.rollOver(STREAM);
+
+    assertRetained();
+    assertThat(home.getState().shards()).containsKey(new ShardId(snapshotUuid, 0));
+  }
+
+  @Test
   void shardLimitRefusesANewIndexUntilTheDeletionIsMirrored() {
     home.putSetting("cluster.max_shards", "1");
     home.deleteIndex("orders");
