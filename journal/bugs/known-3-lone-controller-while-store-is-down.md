@@ -11,6 +11,12 @@ Status: open
 - **Why it is not fixed.** The node's disk, file and network are then exactly those of a cluster with one controller that restarts during a store outage. Any rule treats both alike.
   The only safe one waits for the store or for an operator. It would stop all reads and writes of every such cluster, the default deployment, after one restart in an outage, against the promise that both continue without the store.
   That is one common fault against four rare conditions together. [known-23](known-23-restored-leader-complete-while-store-is-down.md), journal-5 and rollback-2 also rest on a single controller that starts without its store.
-- **Rejected.** *Reading the store again after the start.* It shortens the time, but the writes until then are still set aside.
+- **No rule at the node can fix it.** Take a cluster of one node, stopped with the disk D. In one history it restarts from D during a store outage. In the other it has first grown, and restarts from a snapshot of D while the store and the others are silent.
+  The node reads the same bytes and gets the same answers in both, and an operator may wait equally long in both. It must acknowledge writes in the first, so it does in the second.
+- **What was done.** The node now reports `only_controller` while the store is silent, keeps reading it, and exits at an answer that names other controllers ([disks-4](disks-4-lone-controller-ignores-returned-store.md)).
+  The exposure thus ends with the outage. A missing or restored store gives no sign, so nothing can be reported then. Once the others reach the node, it refuses to join until an operator accepts the loss, and its files stay.
+- **Rejected.**
+  - *Refusing writes after a long stop.* A node can be down for a week and current, and a cluster can grow in a minute.
+  - *Merging the set-aside writes later.* The others have issued the same shard terms, session ids and catalog versions. It would need the lone node to become a cluster of its own, and then a joiner, which no node can be towards its own region.
 - **How to avoid it.** List all controllers in the node's file before you start it.
 - **Script.** `system-tests/cases/operator/known_3_lone_controller_while_store_is_down.py`.

@@ -16,7 +16,7 @@ from _operations import (
 from common import call_api, is_writable, restore_snapshot, send_request, wait_until, write_events
 
 
-def restore_first_controller(deployment: Deployment, is_store_down: bool) -> tuple[bool, str]:
+def restore_first_controller(deployment: Deployment, is_store_down: bool, returns_store_first: bool = False) -> tuple[bool, str]:
     # The local cluster only provides the object store.
     store_config = get_store_config(deployment.start_local_cluster(1, 1))
     deployment.cluster.run_command("kill", "home-0")
@@ -50,9 +50,17 @@ def restore_first_controller(deployment: Deployment, is_store_down: bool) -> tup
     first.start()
     wait_until(lambda: send_request(first.port, "GET", "/_cluster/controllers")[0] == 200, 60, "the first node opens its port")
     wait_until(lambda: is_writable(first.port), 15)
+    if returns_store_first:
+        checks = [problem["check"] for problem in send_request(first.port, "GET", "/_cluster/health")[1].get("problems", [])]
+        deployment.cluster.run_command("start", "home-store")
+        wait_until(lambda: not first.is_running() or not is_writable(first.port), 45)
+        if not IS_CONTROL and "only_controller" not in checks:
+            return True, f"health lists {checks} while the store is down, and the node is writable after its return: {is_writable(first.port)}"
     acknowledged_count = len(write_events(first.port, "after", range(10), timeout=5))
+    if returns_store_first and acknowledged_count == 0:
+        return False, "no event was acknowledged after the store had returned"
 
-    if is_store_down:
+    if is_store_down and not returns_store_first:
         deployment.cluster.run_command("start", "home-store")
 
     def has_recovered() -> bool:

@@ -44,9 +44,9 @@ import dev.convoy.server.shard.DataNode;
 import dev.convoy.server.shard.DiskIdentity;
 import dev.convoy.server.snapshot.SnapshotModule;
 import dev.convoy.server.store.CommitStore;
+import dev.convoy.server.store.OnlyControllerCheck;
 import dev.convoy.server.store.RecoveryProgress;
 import dev.convoy.server.store.StoreModule;
-import dev.convoy.server.store.StoredControllers;
 import dev.convoy.server.write.WriteOptions;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TrafficCounters;
@@ -127,15 +127,19 @@ public final class Node implements Closeable {
     DiskIdentity disk = DiskIdentity.read(config);
     NettyTransport transport =
         addComponent(NettyTransport.start(createTransportSettings(security)));
+    OnlyControllerCheck controllerCheck =
+        addComponent(new OnlyControllerCheck(config, disk.getClusterUuid()));
     MetadataNode metadata =
         addComponent(
             MetadataNode.start(
                 config,
                 disk.getClusterUuid(),
-                StoredControllers.readIfOnlyController(config, disk.getClusterUuid()),
+                controllerCheck.getStoredAddresses(),
                 transport,
                 executors));
     metadata.addRollbackListener(error -> FailStop.haltNode("the metadata fetch", error));
+    controllerCheck.start(
+        metadata, monitor, error -> FailStop.haltNode("the check of the controllers", error));
     var joined = new CompletableFuture<Boolean>();
     metadata.addListener(
         (state, _) -> {

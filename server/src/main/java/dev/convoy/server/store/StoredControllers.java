@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * disk and configuration both predate that change learns from it that it is not alone. Not
  * thread-safe.
  */
-public final class StoredControllers {
+final class StoredControllers {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredControllers.class);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_BYTES = 1 << 16;
@@ -38,12 +38,11 @@ public final class StoredControllers {
 
   /**
    * Returns the stored addresses by name if {@code config} makes this node the only controller, and
-   * otherwise none. A store that does not answer within {@link #READ_TIMEOUT} gives none either,
-   * because a cluster must start without it.
+   * otherwise none. Returns null if the store does not answer within {@link #READ_TIMEOUT}.
    *
    * @param clusterUuid the original UUID of the disk's cluster, or "" for an empty disk
    */
-  public static Map<String, String> readIfOnlyController(NodeConfig config, String clusterUuid) {
+  static @Nullable Map<String, String> readIfOnlyController(NodeConfig config, String clusterUuid) {
     NodeConfig.ObjectStoreConfig storeConfig = config.objectStore();
     if (storeConfig == null
         || clusterUuid.isEmpty()
@@ -60,13 +59,11 @@ public final class StoredControllers {
         read.cancel(true);
       }
     } catch (ExecutionException | TimeoutException failure) {
-      LOGGER.warn(
-          "starting as the only controller; the object store cannot confirm that: {}",
-          failure.toString());
+      LOGGER.debug("could not read the stored controllers", failure);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    return Map.of();
+    return null;
   }
 
   /** Stores the controllers of {@code state} if they differ from the stored ones. Blocks. */
