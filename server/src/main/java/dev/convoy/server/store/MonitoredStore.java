@@ -99,9 +99,9 @@ final class MonitoredStore implements ObjectStore {
   }
 
   @Override
-  public Map<String, Long> listObjects(String prefix) throws IOException {
+  public Map<String, ListedObject> describeObjects(String prefix) throws IOException {
     checkBackoff(Operation.LIST);
-    return sendRequest(Operation.LIST, () -> store.listObjects(prefix));
+    return sendRequest(Operation.LIST, () -> store.describeObjects(prefix));
   }
 
   @Override

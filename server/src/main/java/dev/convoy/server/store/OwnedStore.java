@@ -124,8 +124,8 @@ final class OwnedStore implements ObjectStore {
   }
 
   @Override
-  public Map<String, Long> listObjects(String prefix) throws IOException {
-    return store.listObjects(prefix);
+  public Map<String, ListedObject> describeObjects(String prefix) throws IOException {
+    return store.describeObjects(prefix);
   }
 
   @Override

@@ -670,11 +670,12 @@ class RepositoryAttemptTest {
     }
 
     @Override
-    public Map<String, Long> listObjects(String prefix) throws IOException {
+    public Map<String, ListedObject> describeObjects(String prefix) throws IOException {
       hook.run();
       return objects.keySet().stream()
           .filter(key -> key.startsWith(prefix))
-          .collect(Collectors.toMap(key -> key, key -> (long) objects.get(key).length));
+          .collect(
+              Collectors.toMap(key -> key, key -> new ListedObject(objects.get(key).length, 0)));
     }
 
     @Override

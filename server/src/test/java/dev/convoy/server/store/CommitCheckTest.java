@@ -20,6 +20,8 @@ class CommitCheckTest {
     "archived,0,1,1",
     "truncated,0,1,1",
     "corrupt,1,1,1",
+    "overwritten,0,1,1",
+    "copied,0,2,0",
     "manifest,0,0,1"
   })
   void damagedObjectIsNotIntact(
@@ -46,20 +48,25 @@ class CommitCheckTest {
       case "archived" -> store.archivedKeys.add(first.toString());
       case "truncated" -> store.objects.put(first.toString(), new byte[] {1});
       case "corrupt" -> store.objects.put(first.toString(), new byte[] {1, 0});
+      case "overwritten" -> store.putObject(first.toString(), new byte[] {1, 0});
+      case "copied" -> store.putObject(first.toString(), new byte[] {1, 1});
       case "manifest" -> store.objects.remove(manifestKey.toString());
       default -> {}
     }
 
     try (var executor = Executors.newCachedThreadPool()) {
-      CommitCheck check =
-          CommitCheck.checkObjects(
-              repository,
-              manifestKey,
-              readRatio,
-              new TransferPool(executor, new ByteSemaphore(100, 1, 4)));
+      var pool = new TransferPool(executor, new ByteSemaphore(100, 1, 4));
+      // The second check finds the same, and reads no chunk that the first has found intact.
+      for (int checkCount = 0; checkCount < 2; checkCount++) {
+        store.readKeys.clear();
+        CommitCheck check = CommitCheck.checkObjects(repository, manifestKey, readRatio, pool);
 
-      assertThat(check.intactChunks()).hasSize(expectedIntactCount);
-      assertThat(check.damages()).hasSize(expectedDamageCount);
+        assertThat(check.intactChunks()).hasSize(expectedIntactCount);
+        assertThat(check.damages()).hasSize(expectedDamageCount);
+      }
+      if (damage.equals("copied")) {
+        assertThat(store.readKeys).containsExactly(manifestKey.toString());
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /** An object store whose operations a test can record, delay and fail. */
@@ -29,10 +30,14 @@ final class InMemoryObjectStore implements ObjectStore {
   volatile Hook beforeGet = () -> {};
   volatile Hook beforeDelete = () -> {};
 
+  private final Map<String, Long> modifiedMillis = new ConcurrentHashMap<>();
+  private final AtomicLong clockMillis = new AtomicLong();
+
   @Override
   public void putObject(String key, byte[] content) throws IOException {
     beforePut.run();
     objects.put(key, content.clone());
+    modifiedMillis.put(key, clockMillis.incrementAndGet());
     writtenKeys.add(key);
   }
 
@@ -44,7 +49,7 @@ final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public Map<String, Long> listObjects(String prefix) {
+  public Map<String, ListedObject> describeObjects(String prefix) {
     listingCount.incrementAndGet();
     return objects.entrySet().stream()
         .filter(object -> object.getKey().startsWith(prefix))
@@ -52,15 +57,17 @@ final class InMemoryObjectStore implements ObjectStore {
             Collectors.toMap(
                 Map.Entry::getKey,
                 object ->
-                    archivedKeys.contains(object.getKey())
-                        ? ARCHIVED_SIZE
-                        : object.getValue().length));
+                    new ListedObject(
+                        archivedKeys.contains(object.getKey())
+                            ? ARCHIVED_SIZE
+                            : object.getValue().length,
+                        modifiedMillis.getOrDefault(object.getKey(), 0L))));
   }
 
   @Override
   public List<String> listDirectories(String prefix) {
     directoryListingCount.incrementAndGet();
-    return listObjects(prefix).keySet().stream()
+    return describeObjects(prefix).keySet().stream()
         .map(key -> key.substring(0, key.indexOf('/', prefix.length()) + 1))
         .distinct()
         .toList();

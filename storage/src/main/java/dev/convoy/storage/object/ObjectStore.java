@@ -2,6 +2,7 @@ package dev.convoy.storage.object;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,14 @@ import org.jspecify.annotations.Nullable;
 public interface ObjectStore {
   /** The listed size of an object that a bucket rule has archived, so that it cannot be read. */
   long ARCHIVED_SIZE = -1;
+
+  /**
+   * An entry of a listing.
+   *
+   * @param size in bytes, or {@link #ARCHIVED_SIZE}
+   * @param modifiedMillis the time of the last write on the store's clock, or 0 if it reports none
+   */
+  record ListedObject(long size, long modifiedMillis) {}
 
   void putObject(String key, byte[] content) throws IOException;
 
@@ -22,11 +31,15 @@ public interface ObjectStore {
    */
   byte @Nullable [] getObject(String key, int maxBytes) throws IOException;
 
-  /**
-   * Returns the size or {@link #ARCHIVED_SIZE}, by key, of every object whose key starts with
-   * {@code prefix}.
-   */
-  Map<String, Long> listObjects(String prefix) throws IOException;
+  /** Returns by key every object whose key starts with {@code prefix}. */
+  Map<String, ListedObject> describeObjects(String prefix) throws IOException;
+
+  /** Returns the sizes of {@link #describeObjects}. */
+  default Map<String, Long> listObjects(String prefix) throws IOException {
+    Map<String, Long> sizes = new HashMap<>();
+    describeObjects(prefix).forEach((key, object) -> sizes.put(key, object.size()));
+    return sizes;
+  }
 
   /** Returns the distinct key prefixes that extend {@code prefix} through the next slash. */
   List<String> listDirectories(String prefix) throws IOException;

@@ -20,8 +20,8 @@ public record PrefixedStore(ObjectStore store, String prefix) implements ObjectS
   }
 
   @Override
-  public Map<String, Long> listObjects(String keyPrefix) throws IOException {
-    return store.listObjects(prefix + keyPrefix).entrySet().stream()
+  public Map<String, ListedObject> describeObjects(String keyPrefix) throws IOException {
+    return store.describeObjects(prefix + keyPrefix).entrySet().stream()
         .collect(
             Collectors.toMap(
                 object -> object.getKey().substring(prefix.length()), Map.Entry::getValue));

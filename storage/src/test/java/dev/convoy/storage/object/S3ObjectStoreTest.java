@@ -87,12 +87,15 @@ class S3ObjectStoreTest {
 
   @Test
   void deletionFailsIfTheVersionsBehindItsMarkerCannotBeListed() {
+    var deletions = new StringBuffer();
     server.createContext(
         "/bucket",
         exchange -> {
           if (exchange.getRequestMethod().equals("GET")) {
             sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
           } else {
+            deletions.append(
+                new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
             sendResponse(
                 exchange,
                 200,
@@ -102,6 +105,10 @@ class S3ObjectStoreTest {
 
     assertThatThrownBy(() -> store.deleteObjects(List.of("a/key")))
         .hasMessageContaining("cannot list the versions under [a/]");
+    assertThat(deletions)
+        .as("the key stays listed")
+        .contains("a/versioning-probe")
+        .doesNotContain("a/key");
   }
 
   @Test
