@@ -248,8 +248,7 @@ final class DocumentChecker {
           if (!rejectedIds.contains(id) && !wasLocal) {
             writesByTarget
                 .values()
-                .forEach(
-                    writes -> checkId(world, state, contents, id, orderAtAdoption(state, writes)));
+                .forEach(writes -> checkId(world, state, contents, id, orderWrites(state, writes)));
           }
         });
   }
@@ -260,15 +259,6 @@ final class DocumentChecker {
       Function<ShardId, History> contents,
       String id,
       List<Write> writes) {
-    // The sort is stable, so the writes of one branch stay in real-time order, after a joiner's.
-    // A restored cluster can be promoted to an epoch below that of the log which it extends.
-    writes.sort(
-        Comparator.comparing(
-                (Write write) ->
-                    write.operation.origin.branch().equals(write.log.branch.dropTerm())
-                        ? Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet())
-                        : write.operation.origin.branch())
-            .thenComparing(write -> !write.generation.getCreatedOutsideCatalog()));
     List<DocumentRecord> records =
         writes.stream()
             .map(
@@ -383,11 +373,11 @@ final class DocumentChecker {
   }
 
   /**
-   * Moves a joiner's last write to the join branch of its hidden index if it has an external
-   * version, because the leader checks that version at the adoption. Only the writes that precede
-   * the join branch can then refuse it.
+   * Returns {@code writes} in origin order. A joiner's last write moves to the join branch of its
+   * hidden index if it has an external version, because the leader checks that version at the
+   * adoption. Only the writes that precede the join branch can then refuse it.
    */
-  static List<Write> orderAtAdoption(ClusterState state, List<Write> writes) {
+  static List<Write> orderWrites(ClusterState state, List<Write> writes) {
     var ordered = new ArrayList<>(writes);
     ordered.replaceAll(
         write -> {
@@ -403,6 +393,15 @@ final class DocumentChecker {
                               later.shardId.equals(write.shardId) && later.number > write.number);
           return isCheckedAtAdoption ? write.withBranch(index.getJoinBranch()) : write;
         });
+    // The sort is stable, so the writes of one branch stay in real-time order, after a joiner's.
+    // A restored cluster can be promoted to an epoch below that of the log which it extends.
+    ordered.sort(
+        Comparator.comparing(
+                (Write write) ->
+                    write.operation.origin.branch().equals(write.log.branch.dropTerm())
+                        ? Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet())
+                        : write.operation.origin.branch())
+            .thenComparing(write -> !write.generation.getCreatedOutsideCatalog()));
     return ordered;
   }
 
