@@ -5,21 +5,7 @@ The leads that became bugs are in [bugs](bugs).
 
 ## May lose data or answer wrongly
 
-| Lead | State |
-|---|---|
-| A switchover to a region on 0.4.0 reverted one id of a hidden index for good (put v6, noop, put v7). Probably promise-6, by the old join | Seen once |
-| A delete of an acknowledged document got 404 after the leader was cut off. Probably the document was in the tail | Seen twice |
-| On a split name, a delete of a recovered document gets 404, and a create of its id 201. Only reads are guarded | Seen |
-| `_delete_by_query` misses the conflict entry of a refused put whose id has no document | Seen |
-| known-16 remains for a tail that arrives after `accept_loss` and a compaction | Read |
-| `accept_loss` for a dead region also clears the list of unindexed values, and nothing else clears it | Read |
-| After an undetected restore to a lower incarnation, an old consent in `AbandonedTails.getBranches` may still match | Read |
-| A controller whose log was cut short overwrites its marker at the start, so a second restart forgets the lost entry. If every controller's files are damaged, no log is kept | Read |
-| A logged catalog change can commit after its 503. Automatic creations, dynamic mappings and a started promotion can finish late | Read |
-| A rollover above `cluster.max_shards` drops undelete snapshots even if only the copies kept for a successor cause the excess | Read |
-| In a bucket whose versioning is not yet detected, a failure between the two steps of `deleteObjects` hides old versions for good | Read |
-
-known-18 is partial, as its file says: it samples content above 1 GiB.
+Each of these leads now has a file in [bugs](bugs), as fixed or as dismissed.
 
 ## Refusals, stalls and reports
 
@@ -46,8 +32,7 @@ known-18 is partial, as its file says: it samples content above 1 GiB.
 ## Gaps in the checks
 
 - The simulator has no restricted follower, which is where core-1 to core-5 were. It runs no leases of commands, and `--names` has no group, keys or lagging nodes.
-- `DocumentChecker.mayBeRefusedAtJoin` [can hide a loss](review-of-checks-after-integration.md#changes-after-this-review) between a joiner's adoption and its merge.
-- No test detects the removal of the rule that erasure waits for a join. Six fault scripts, but no random seeds, check the rules of retention.
+- Six fault scripts, but no random seeds, check the rules of retention.
 - Not run: five controllers under power loss, power loss on data of 0.4.0, snapshots or changes of controllers while releases are mixed, and Object Lock by a second tester.
 - No second tester has tried the fixes of rejoin-1 to -6, archive-1 to -5, late-2 to -4, hidden-2 and crash-7. Those of dependency-9, import-2, admin-4, threshold-1 to -3, design-4, design-6, shipper-5, query-2, query-7, lead-15 and the heap and time limits were only read.
 

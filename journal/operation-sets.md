@@ -63,7 +63,7 @@ The simulator's versions are now adjacent. It checks the document, the version a
 | A join logs no operation that leaves the document and the version unchanged | None of 400 | `VersionedMergeTest` |
 | A join keeps no versioned values for a third leader | None of 250 | `VersionedMergeTest` |
 | An erasure adds 1 | None of 400 | `RandomVersionJoinTest`, `ReplacedValuesTest` |
-| An erasure does not wait for the join | None of 250 | No test. The wait for a complete index covers versioned deletes and replacements |
+| An erasure does not wait for the join | None of 250 | `ErasureBeforeJoinTest` |
 
 `MergeMutationTest` keeps six of them. The simulator's records keep their values through a compaction and its documents are flat, so only unit tests and scripts cover the compaction's wait and promise-8.
 
