@@ -53,12 +53,11 @@ def restore_first_controller(deployment: Deployment, is_store_down: bool, return
     if returns_store_first:
         checks = [problem["check"] for problem in send_request(first.port, "GET", "/_cluster/health")[1].get("problems", [])]
         deployment.cluster.run_command("start", "home-store")
-        wait_until(lambda: not first.is_running() or not is_writable(first.port), 45)
-        if not IS_CONTROL and "only_controller" not in checks:
-            return True, f"health lists {checks} while the store is down, and the node is writable after its return: {is_writable(first.port)}"
+        wait_until(lambda: not first.is_running(), 45)
+        wait_until(lambda: not first.is_running() or is_writable(first.port), 30)
     acknowledged_count = len(write_events(first.port, "after", range(10), timeout=5))
     if returns_store_first and acknowledged_count == 0:
-        return False, "no event was acknowledged after the store had returned"
+        return not IS_CONTROL and "only_controller" not in checks, f"no event was acknowledged after the store had returned; health had listed {checks}"
 
     if is_store_down and not returns_store_first:
         deployment.cluster.run_command("start", "home-store")
@@ -68,7 +67,9 @@ def restore_first_controller(deployment: Deployment, is_store_down: bool, return
         for node in nodes:
             if not node.is_running():
                 node.start()
-        return count_members() == 3 and all(get_count(node.port, "before") == 10 for node in nodes)
+        # A node that has run alone has a boot that the others lack, and so waits for an operator.
+        serving_nodes = nodes[1:] if is_store_down and not IS_CONTROL else nodes
+        return count_members() == 3 and all(get_count(node.port, "before") == 10 for node in serving_nodes)
 
     wait_until(has_recovered, 120, "three controllers serve the first index")
     stored_count = get_count(nodes[1].port, "after") or 0
