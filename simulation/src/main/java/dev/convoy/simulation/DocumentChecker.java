@@ -381,11 +381,13 @@ final class DocumentChecker {
     var ordered = new ArrayList<>(writes);
     ordered.replaceAll(
         write -> {
-          IndexInfo index = state.indices().get(write.shardId.indexUuid());
+          IndexInfo index =
+              state
+                  .indices()
+                  .getOrDefault(write.shardId.indexUuid(), IndexInfo.getDefaultInstance());
           boolean isCheckedAtAdoption =
               write.operation.precedesJoin
                   && write.operation.externalVersion() != null
-                  && index != null
                   && index.hasJoinBranch()
                   && writes.stream()
                       .noneMatch(

@@ -14,6 +14,7 @@ import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -87,14 +88,14 @@ class S3ObjectStoreTest {
 
   @Test
   void deletionFailsIfTheVersionsBehindItsMarkerCannotBeListed() {
-    var deletions = new StringBuffer();
+    var deletions = new CopyOnWriteArrayList<String>();
     server.createContext(
         "/bucket",
         exchange -> {
           if (exchange.getRequestMethod().equals("GET")) {
             sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
           } else {
-            deletions.append(
+            deletions.add(
                 new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
             sendResponse(
                 exchange,
@@ -105,7 +106,7 @@ class S3ObjectStoreTest {
 
     assertThatThrownBy(() -> store.deleteObjects(List.of("a/key")))
         .hasMessageContaining("cannot list the versions under [a/]");
-    assertThat(deletions)
+    assertThat(deletions.toString())
         .as("the key stays listed")
         .contains("a/versioning-probe")
         .doesNotContain("a/key");
