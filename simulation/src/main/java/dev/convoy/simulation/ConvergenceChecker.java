@@ -39,7 +39,7 @@ record ConvergenceChecker(World world) {
         .map(shardId -> "no write is acknowledged by " + world.findLeader() + "/" + shardId);
   }
 
-  /** Returns a node that still visits some of its copies in every tick. */
+  /** Returns a node that still visits some of its copies in every tick, or lacks a voter. */
   Optional<String> findActiveNode() {
     return world.regions.stream()
         .flatMap(region -> region.machines.stream())

@@ -171,6 +171,7 @@ final class NodeProcess implements ReplicationHost {
   boolean isIdle() {
     return replication != null
         && replication.listActiveShards().isEmpty()
+        && replication.areAllVotersSubscribed()
         && machine.disk.logSegments.size() <= 1;
   }
 

@@ -78,7 +78,9 @@ final class CopyActivity {
     }
   }
 
-  /** The members of a group have the same voters, so any one of them decides for all. */
+  /**
+   * The members of a group have the same sessions and majority, so any one of them decides for all.
+   */
   void confirmIdlePrimaries(long nowNanos) {
     for (IdleGroup group : groups.values()) {
       Primary primary = group.getFirstCopy().findLeaderPrimary();

@@ -16,8 +16,8 @@ final class IdleGroup {
   /** The key of subscribers. */
   record Source(ReceiverSession session) implements Key {}
 
-  /** The key of a leader's primaries: the sessions of their other voters. */
-  record VoterSessions(Set<SourceSession> sessions) implements Key {}
+  /** The key of a leader's primaries: the sessions of their other voters that are subscribed. */
+  record VoterSessions(Set<SourceSession> sessions, int voterCount) implements Key {}
 
   /** The key of the copies that have their final log. They depend on the node's state alone. */
   record Frozen() implements Key {}

@@ -579,7 +579,9 @@ final class ShardCopy {
       }
     } else if (leaderPrimary != null) {
       node.activity.tryDeactivate(
-          this, new IdleGroup.VoterSessions(leaderPrimary.listVoterSessions()));
+          this,
+          new IdleGroup.VoterSessions(
+              leaderPrimary.listVoterSessions(), placement.getVotersCount()));
     } else if (subscription != null && subscription.isIdle()) {
       node.activity.tryDeactivate(this, new IdleGroup.Source(subscription.getSession()));
     }

@@ -2,6 +2,7 @@ package dev.convoy.protocol.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.freeze.FrozenLogs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -125,6 +126,37 @@ class IdleCopyVisitsTest {
   }
 
   @Test
+  void writablePrimariesAreIdleAndFreshWhileABackupIsDown() {
+    unfreezeShards();
+    backup.dropsSentFrames = true;
+    network.advanceTime(Duration.ofSeconds(15));
+
+    assertThat(measurePeakActiveCount(primary, Duration.ofSeconds(5))).isZero();
+    assertThat(primary.copyStatus.getFreshAtNanos(0))
+        .isGreaterThan(network.getNowNanos() - Duration.ofSeconds(1).toNanos());
+  }
+
+  @Test
+  void idlePrimariesGainNoFreshnessWithoutAMajority() {
+    unfreezeShards();
+    backup.dropsSentFrames = true;
+    network.advanceTime(Duration.ofSeconds(15));
+    otherBackup.dropsSentFrames = true;
+    long cutAtNanos = network.getNowNanos();
+    network.advanceTime(Duration.ofSeconds(20));
+
+    assertThat(primary.copyStatus.getFreshAtNanos(0)).isLessThanOrEqualTo(cutAtNanos);
+  }
+
+  @Test
+  void changeOfTheRegionsLeadershipActivatesNoFrozenCopy() {
+    nodes.forEach(node -> node.setBaseIncarnation(2));
+    nodes.forEach(node -> node.setCompletionId(7));
+
+    assertThat(nodes).allMatch(node -> measurePeakActiveCount(node, Duration.ofSeconds(1)) == 0);
+  }
+
+  @Test
   void subscriptionsOfAReturningBackupAreOpenedAFewAtATime() {
     disconnectBackup();
     resubscribeAllAtOnce();
@@ -207,6 +239,12 @@ class IdleCopyVisitsTest {
 
   private void updateNode(String nodeName, UnaryOperator<NodeInfo.Builder> update) {
     nodes.forEach(node -> node.updateNode(nodeName, update));
+  }
+
+  private void unfreezeShards() {
+    nodes.forEach(node -> node.updateIndex(FrozenLogs::clearRecord));
+    nodes.forEach(node -> node.startTerm(2, "primary"));
+    network.advanceTime(Duration.ofSeconds(5));
   }
 
   /** Lets the primary's session time out, which the backup learns at its next frame. */

@@ -95,7 +95,7 @@ class IdleWatchTest {
   }
 
   private static IdleGroup createGroup(long freshAtNanos) {
-    return new IdleGroup(new IdleGroup.VoterSessions(Set.of()), freshAtNanos);
+    return new IdleGroup(new IdleGroup.VoterSessions(Set.of(), 1), freshAtNanos);
   }
 
   private static CopyStatus createIdleCopy(IdleGroup idleGroup) {
