@@ -139,8 +139,7 @@ final class CompactionScheduler implements AutoCloseable {
   }
 
   private void requestPass() {
-    if (!context.takeoverGrace.defersWork(System.nanoTime())
-        && hasPendingPass.compareAndSet(false, true)) {
+    if (hasPendingPass.compareAndSet(false, true)) {
       context.loop.execute(
           () -> {
             List<ShardId> activeShards = context.protocol.getReplication().listActiveShards();

@@ -48,6 +48,8 @@ final class CopyCompaction {
   /** Even the lease of a current follower takes a second or two to pass a reset. */
   private static final Duration NORMAL_WAIT = Duration.ofSeconds(4);
 
+  private static final Duration DEFERRAL_INTERVAL = Duration.ofSeconds(10);
+
   private final ShardContext context;
   private final HostedCopy copy;
   private final CompactionPlanner planner =
@@ -113,6 +115,11 @@ final class CopyCompaction {
     try {
       ClusterState state = context.metadata.getState();
       CompactionStep step = selectStep(state, forcedEnd);
+      if (forcedEnd == 0 && isDeferredByTakeover(step)) {
+        step =
+            new CompactionStep.Sleep(
+                RunningTime.getMillis(state.cluster()) + DEFERRAL_INTERVAL.toMillis());
+      }
       CompactionSpec.ReferenceFile leaderFile = null;
       if (step instanceof CompactionStep.Compact(long end)) {
         LeaderSealLookup.Result lookup =
@@ -153,6 +160,15 @@ final class CopyCompaction {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** An upload is not deferred, because an empty voter may wait for it. */
+  private boolean isDeferredByTakeover(CompactionStep step) {
+    return (step instanceof CompactionStep.LogReset
+            || step instanceof CompactionStep.Compact
+            || step instanceof CompactionStep.Install)
+        && context.takeoverGrace.defersWork(System.nanoTime())
+        && !getIndexInfo().getStream().isEmpty();
   }
 
   private CompactionStep selectStep(ClusterState state, long forcedEnd) throws IOException {
