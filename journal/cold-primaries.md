@@ -18,7 +18,7 @@ Each column is one run, and the profile before is from a second one.
 ## Changes
 
 - **Warm-up from real writes.** Every node behind the load balancer coordinates bulks. It copies 2 MiB of them, and validates, applies and packs them 400,000 times in shards that exist only in memory, at idle priority. Synthetic events at the start would
-  compile the branches of another schema. A follower's nodes coordinate no bulk, and have [their own warm-up](takeover.md).
+  compile the branches of another schema. Other nodes [take the events that they replicate](#a-backup-that-coordinates-nothing).
 - **Background work keeps a low weight.** One starved interval used to make all background threads equals until the cores had been idle for a second, which a running merge or seal prevents. They now get a tenth of the weight,
   try idle priority once a second, and become equals only after 30 s. The compiler and flushes become equals at once. A wait for a lock lifts only its owner.
 - **Standby connections.** The accepting side of a mutual TLS handshake took 10 ms of CPU time in a JVM's first 20, and 3 ms after 300. With 200 coordinators that is a second on the new primary's only transport thread (calculated).
@@ -46,3 +46,49 @@ Three nodes took 45,000 events/s in 33 streams with 8 older generations. One was
 | After | 66-68 | 276, 399, 261 | 0, 0, 0 |
 
 The first run before also had a backlog at the kill, which may account for some of its refusals.
+
+## A backup that coordinates nothing
+
+A handover to such a node [stalled writes for seconds](bugs/handover-1-cold-backup-stalls-writes.md). So could one to any other, because a node's first write to one of its own primaries ended its warm-up, however small that primary was.
+
+Three nodes of two cores took 25,000 events/s in 33 streams, with TLS and a follower. Competitors took 22% of their cores, the data was in memory, and the Intel machine was shared. The primary was drained.
+
+| The new primary's first 3.3 s, in one profile | CPU, ms | Cause |
+|---|---|---|
+| Validation | 940, of which 300 interpreted, in first-tier code or loading classes | It had never parsed an event |
+| C1 and C2 | 420 and 340 | C1 has ordinary priority |
+| Replication, transport and packer | 400, 330 and 260 | A fifth to a third was cold code |
+| Column builds and flushes | 470 | |
+| Store listings of the inherited shards | 240 | The first use of much of the S3 client. They now wait for 10 s |
+| Scans for retried writes | 50 at most, in a profile of a kill | No target |
+
+Coordinators' backoff is at most a quarter of the time that they have waited, and a new term ends it. [Standby connections](#changes) cover the handshakes, which this setup with one coordinator cannot show. The events had no ids.
+
+| Change | Slowest bulk without it, ms | With it, ms |
+|---|---|---|
+| **Warm-up from replicated events.** Every 5 s a backup, or a follower's primary, reads up to 500 events from each of 16 write shards for the same warm-up. That ends once the node's own primaries have taken 100,000 operations | 980, 993, 637 | 294, 480, and 1,642 with the pause below |
+| **Nomination on the successor's acknowledgement,** and not at the next tick. It removes up to 100 ms from the pause; a test shows that, but the runs vary more | 265, 530, 339 | The same three runs |
+| **No optional work for 30 s** on a new write primary: no merge, column build or upload of an unsearched generation, and no sealing. Competitors took 42% of the cores, and validation had its own high priority | 219, 204, 305 | 209, 230, 249 |
+| The same, where competitors took 65% | 1,890, 1,049 | 686, 1,227 |
+
+Each row's runs alternated. The pause of 30 s shows no gain on a node with spare time. On the starved node, the p99 of the second 5 s was 1,843 and 551 ms without it, and 132 and 204 with it. It stays for that case, which is the fleet's.
+It ends when the node takes no writes, does not apply to a search or an explicit request, and cannot recur within 30 s. Erasure and sealing therefore start at most 40 s later.
+
+The warm-up costs a backup 3.3 s of CPU time and about 2.3 s of compilation once, at idle priority but for C1, and is complete about 30 s after its first events. It reads through the view of id lookups, because a snapshot would count as a search and build the omitted columns.
+
+One of 24 handovers had another fault. 1.5 s after it, the new primary's JVM stood still for 1.3 s, and lost its role. Every thread that woke used user time without progress, with no collection, safepoint or steal.
+A spin on a lock of a preempted idle thread would look like that, and so would page faults of the host. It was not profiled, and ten profiled runs afterwards did not repeat it.
+
+What remains is a pause of about 130 ms for the controller's commit and the election, and the backlog of that pause on the primary's cold code outside the warm-up. No method has a tenth of it.
+
+## Which handovers pay, and to whom
+
+A handover costs 0.2 to 0.5 s of all bulks, then the columns and a new upload of every unsealed file.
+
+| Handover | Verdict |
+|---|---|
+| For `CPU_STEAL` | Too eager. On a fleet of 39 nodes, three primaries with 22 to 25% steal answered in 9 to 12 ms, and were impaired; such handovers cost 0.7 to 4 s. A primary now stays below 35% while it answers within twice the median time. That rule had covered only one of the two thresholds |
+| For `SLOW_COMMITS`, or to a much stronger backup | Kept. They need four times the median latency, or 1.5 times the power, and have their own limits on repetition |
+| To balance write primaries, as after a node's return | Kept. The source leads at least two sets more than the target, and a target that is starting waits |
+| To a backup that is sealing | Not avoided. It took 294 ms in one run, as long as any other, and the backup now starts no further seal for 30 s |
+| To a voter that leads another set | [Avoided](bugs/handover-2-election-doubles-a-primary.md) |

@@ -89,7 +89,7 @@ A symptom counts only if other nodes lack it in the same round, so general overl
 | `FAILED_LINK` | In 3 rounds in a row the node did not reach an address that another node reached. Within a cluster, both ends are impaired. If at least three nodes of several zones miss an address, and they are over a tenth of all or its node is busy, only its own node is |
 | `ISOLATED` | The links to most other nodes of the cluster have failed. Their other ends are not impaired, and this node's `/_failover/writable` answers 503 |
 | `THROTTLED` | In 3 of 6 rounds the process was stopped for 20% of the time, and four times as long as the median node. Collections do not count |
-| `CPU_STEAL` | In 4 of 6 samples the host took 20% of the machine's runnable time, and twice the median of equally loaded machines, or three times if they are idle. In the leader cluster also: it took 15% of all time, twice the median and more than from 85% of the nodes, unless its primaries answer within twice the median time. A node's first 40 s do not count |
+| `CPU_STEAL` | In 4 of 6 samples the host took 20% of the machine's runnable time, and twice the median of equally loaded machines, or three times if they are idle. In the leader cluster also: it took 15% of all time, twice the median and more than from 85% of the nodes, unless its primaries answer within twice the median time. Such a primary is not impaired below 35% either. A node's first 40 s do not count |
 | `SLOW_COMMITS` | In 4 of 6 rounds its primaries typically answered after 40 ms, and four times as late as the median primary, without having more load, while the median primary took under 25 ms |
 
 An impaired node hands each primary to a voter that is not impaired and has caught up, and gets new copies last. If it is isolated or its fsync

@@ -23,7 +23,7 @@ Reads were complete again at most 24 s after the partition ended.
 | [Copies of coordinated bulks](cold-primaries.md) | A follower's nodes coordinate none |
 | Validate followed events again, and store nothing | Chosen. They have the real mappings and values |
 
-A node that leads a followed write index validates at most 100,000 of its latest events, in 200 steps, once per process. The HTTP and bulk parsers of the coordinating nodes stay cold.
+A node that leads a followed write index validated at most 100,000 of its latest events, once per process. It now gives them to the [warm-up of backups](cold-primaries.md#a-backup-that-coordinates-nothing), which also applies and packs them. The HTTP and bulk parsers of the coordinating nodes stay cold.
 
 The gain is unmeasured. In the one run with the warm-up, each follower validated 35,000 events, but other programs left the new leader 0.8 cores instead of 1.5.
 Its acknowledgements took 10-20 s at p99, and had not recovered when the run ended 70 s after the promotion.
