@@ -25,6 +25,7 @@ import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
+import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.catalog.CatalogPoll;
 import dev.convoy.protocol.catalog.CatalogPoller;
@@ -177,6 +178,32 @@ class HistoryScaleBenchmark {
     }
   }
 
+  /** Three nodes join 15, and take over copies. Learners catch up at once. */
+  @Test
+  void measureRebalancing() throws IOException {
+    REGIONS.forEach(name -> regions.put(name, new Region(name, 15)));
+    Region home = regions.get("home");
+    createHistory(home, 168, true);
+    freezeGenerations(home);
+    home.controller.recordSamples(
+        home.state.shards().keySet().stream()
+            .map(
+                shardId ->
+                    ShardSample.newBuilder().setKey(shardId.toKey()).setSizeBytes(1 << 27).build())
+            .toList(),
+        nowMillis);
+    IntStream.range(15, 18).forEach(home::registerNode);
+    for (int run = 0; run < 3; run++) {
+      measureTicks(home, "two minutes of rebalancing", 1_200, _ -> {});
+    }
+    System.out.printf(
+        "MEASURED %d copies on a new node%n",
+        home.state
+            .shardTable()
+            .selectByOutline(shard -> shard.getVotersList().contains("home-15"))
+            .size());
+  }
+
   /** Runs {@code change} and a tick in each batch. The first batch has the elections of a loss. */
   private void measureTicks(Region region, String event, int tickCount, IntConsumer change) {
     var batchMillis = new ArrayList<Double>();
@@ -194,7 +221,7 @@ class HistoryScaleBenchmark {
           });
       batchMillis.add(region.cpuNanos / 1e6);
       deltaBytes += region.deltaBytes;
-      region.completeHandovers();
+      region.stepPrimaries();
     }
     System.out.printf(
         "MEASURED %s: first batch %.0f ms, longest %.0f ms, all %.0f ms; %d versions, %d kB%n",
@@ -400,18 +427,20 @@ class HistoryScaleBenchmark {
       REGIONS.forEach(
           remote -> settings.putUpdated("cluster.remote." + remote + ".seeds", remote + ":9300"));
       execute(Command.newBuilder().setUpdateClusterSettings(settings));
-      for (int node = 0; node < nodeCount; node++) {
-        execute(
-            Command.newBuilder()
-                .setRegisterNode(
-                    RegisterNode.newBuilder()
-                        .setNode(
-                            NodeInfo.newBuilder()
-                                .setName(name + "-" + node)
-                                .setZone("zone-" + node % 3)
-                                .setTransportAddress(name + "-" + node + ":9300")
-                                .setHoldsData(true))));
-      }
+      IntStream.range(0, nodeCount).forEach(this::registerNode);
+    }
+
+    void registerNode(int node) {
+      execute(
+          Command.newBuilder()
+              .setRegisterNode(
+                  RegisterNode.newBuilder()
+                      .setNode(
+                          NodeInfo.newBuilder()
+                              .setName(name + "-" + node)
+                              .setZone("zone-" + node % 3)
+                              .setTransportAddress(name + "-" + node + ":9300")
+                              .setHoldsData(true))));
     }
 
     void follow(Region leader) {
@@ -444,15 +473,25 @@ class HistoryScaleBenchmark {
       reportShards(shard -> Stream.of(ShardReport.newBuilder().setFrozenLog(LOG)));
     }
 
-    void completeHandovers() {
+    /** Lets each primary take one step of its handover or its change of voters. */
+    void stepPrimaries() {
       ShardReports.Builder reports = ShardReports.newBuilder();
       for (ShardPlacement shard :
-          state.shardTable().selectByOutline(shard -> !shard.getPreferredPrimary().isEmpty())) {
-        reports
-            .addReportsBuilder()
-            .setKey(shard.getKey())
-            .setTerm(shard.getTerm())
-            .setNominatePrimary(shard.getPreferredPrimary());
+          state
+              .shardTable()
+              .selectByOutline(
+                  shard ->
+                      !shard.getPreferredPrimary().isEmpty()
+                          || shard.getLearnersCount() + shard.getOutgoingVotersCount() > 0)) {
+        ShardReport.Builder report =
+            reports.addReportsBuilder().setKey(shard.getKey()).setTerm(shard.getTerm());
+        if (shard.getOutgoingVotersCount() > 0) {
+          report.setVoterChangeCommitted(true);
+        } else if (!shard.getPreferredPrimary().isEmpty()) {
+          report.setNominatePrimary(shard.getPreferredPrimary());
+        } else {
+          report.setLearnerCaughtUp(shard.getLearners(0));
+        }
       }
       execute(Command.newBuilder().setReportShards(reports));
     }

@@ -3,7 +3,6 @@ package dev.convoy.protocol.controller.placement;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.catalog.Streams;
@@ -14,13 +13,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests the handovers that give each replica set one primary, on a strong node, and each node
@@ -140,16 +138,19 @@ final class PrimaryBalancer {
     List<List<ShardPlacement>> sets =
         new ArrayList<>(ReplicaSets.listShardsBySet(transaction).values());
     plainShards.forEach(shard -> sets.add(List.of(shard)));
-    balanceSets(
-        sets.stream(), countSets(sets), topology::isBusyController, MAX_HANDOVERS_PER_ROUND);
+    Map<String, Integer> setCounts = countSets(sets);
+    for (List<ShardPlacement> shards : sets) {
+      if (handoverCount < MAX_HANDOVERS_PER_ROUND) {
+        balanceSet(shards, setCounts, topology::isBusyController, _ -> true);
+      }
+    }
   }
 
   /**
-   * Visits no shard if the outlines show a balance.
-   *
-   * @param sortShards returns the placements of some shards, in the order in which they should move
+   * Visits no shard if the outlines show a balance. Returns false if {@code scan} needs another
+   * round.
    */
-  void balanceRolledOverPrimaries(Function<Stream<ShardId>, Stream<ShardPlacement>> sortShards) {
+  boolean balanceRolledOverPrimaries(MoveScan scan, List<MoveOrder.Group> groups) {
     ClusterState state = transaction.getState();
     Map<ShardPlacement, Integer> outlineCounts =
         new HashMap<>(state.shardTable().getOutlineCounts());
@@ -159,22 +160,34 @@ final class PrimaryBalancer {
     outlineCounts.forEach(
         (shard, count) -> shardCounts.merge(findMainPrimary(List.of(shard)), count, Integer::sum));
     outlineCounts.keySet().removeIf(shard -> !hasLessLoadedVoter(shard, shardCounts));
-    if (!outlineCounts.isEmpty()) {
-      Stream<ShardId> shardIds =
-          state.shardTable().getOutlines().entrySet().stream()
-              .filter(shard -> outlineCounts.containsKey(shard.getValue()))
-              .map(Map.Entry::getKey);
-      // A new primary would upload all the unsealed files again, or restart their sealing.
-      Stream<ShardPlacement> shards =
-          sortShards
-              .apply(shardIds)
-              .filter(
-                  shard ->
-                      shard.getCommit().getEnd() - shard.getCommit().getHistoryStart()
-                          < MAX_MOVED_UNSEALED_COUNT);
-      balanceSets(
-          shards.map(List::of), shardCounts, _ -> false, MAX_ROLLED_OVER_HANDOVERS_PER_NODE);
+    if (outlineCounts.isEmpty()) {
+      return true;
     }
+    Map<String, Integer> moveCounts = new HashMap<>();
+    Predicate<String> hasCapacity =
+        node -> moveCounts.getOrDefault(node, 0) < MAX_ROLLED_OVER_HANDOVERS_PER_NODE;
+    return scan.visitShards(
+        state,
+        groups,
+        MoveScan.MAX_VISITS_PER_ROUND,
+        (shardId, outline) -> {
+          if (!outlineCounts.containsKey(outline) || !hasCapacity.test(outline.getPrimary())) {
+            return false;
+          }
+          ShardPlacement shard = transaction.getShard(shardId);
+          // A new primary would upload all the unsealed files again, or restart their sealing.
+          String target =
+              shard.getCommit().getEnd() - shard.getCommit().getHistoryStart()
+                      < MAX_MOVED_UNSEALED_COUNT
+                  ? balanceSet(List.of(shard), shardCounts, _ -> false, hasCapacity)
+                  : null;
+          if (target != null) {
+            moveCounts.merge(shard.getPrimary(), 1, Integer::sum);
+            moveCounts.merge(target, 1, Integer::sum);
+          }
+          return target != null;
+        },
+        () -> handoverCount >= MAX_HANDOVERS_PER_ROUND);
   }
 
   private static boolean hasLessLoadedVoter(ShardPlacement shard, Map<String, Integer> counts) {
@@ -195,43 +208,37 @@ final class PrimaryBalancer {
     return sourceCount - targetCount > Math.max(1, sourceCount * TOLERATED_IMBALANCE);
   }
 
-  private void balanceSets(
-      Stream<List<ShardPlacement>> sets,
+  /** Returns the node to which {@code shards} hand over, or null if they stay. */
+  private @Nullable String balanceSet(
+      List<ShardPlacement> shards,
       Map<String, Integer> setCounts,
       Predicate<String> isAvoided,
-      int maxMovesPerNode) {
-    Map<String, Integer> moveCounts = new HashMap<>();
+      Predicate<String> hasCapacity) {
     Comparator<String> byPreference =
         Comparator.comparing(isAvoided::test)
             .thenComparingInt(node -> setCounts.getOrDefault(node, 0));
-    for (Iterator<List<ShardPlacement>> remaining = sets.iterator();
-        handoverCount < MAX_HANDOVERS_PER_ROUND && remaining.hasNext(); ) {
-      List<ShardPlacement> shards = remaining.next();
-      String source = findMainPrimary(shards);
-      String target = streamTargets(shards, source).min(byPreference).orElse(source);
-      int sourceCount = setCounts.getOrDefault(source, 0);
-      boolean isBetter =
-          isAvoided.test(source) == isAvoided.test(target)
-              ? isImbalanced(sourceCount, setCounts.getOrDefault(target, 0))
-              : isAvoided.test(source);
-      if (isBetter
-          && moveCounts.getOrDefault(source, 0) < maxMovesPerNode
-          && moveCounts.getOrDefault(target, 0) < maxMovesPerNode
-          && shards.stream()
-              .allMatch(
-                  shard -> topology.isStable(shard) && shard.getPreferredPrimary().isEmpty())) {
-        requestHandovers(
-            shards,
-            target,
-            isAvoided.test(source) && !isAvoided.test(target)
-                ? "the primary is a busy controller"
-                : "the backup has fewer primaries");
-        setCounts.merge(source, -1, Integer::sum);
-        setCounts.merge(target, 1, Integer::sum);
-        moveCounts.merge(source, 1, Integer::sum);
-        moveCounts.merge(target, 1, Integer::sum);
-      }
+    String source = findMainPrimary(shards);
+    String target = streamTargets(shards, source).min(byPreference).orElse(source);
+    int sourceCount = setCounts.getOrDefault(source, 0);
+    boolean isBetter =
+        isAvoided.test(source) == isAvoided.test(target)
+            ? isImbalanced(sourceCount, setCounts.getOrDefault(target, 0))
+            : isAvoided.test(source);
+    if (!isBetter
+        || !hasCapacity.test(target)
+        || !shards.stream()
+            .allMatch(shard -> topology.isStable(shard) && shard.getPreferredPrimary().isEmpty())) {
+      return null;
     }
+    requestHandovers(
+        shards,
+        target,
+        isAvoided.test(source) && !isAvoided.test(target)
+            ? "the primary is a busy controller"
+            : "the backup has fewer primaries");
+    setCounts.merge(source, -1, Integer::sum);
+    setCounts.merge(target, 1, Integer::sum);
+    return target;
   }
 
   private void requestHandovers(List<ShardPlacement> shards, String target, String reason) {

@@ -1,13 +1,10 @@
 package dev.convoy.protocol.controller.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.protocol.controller.catalog.Streams;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Interval;
 import dev.convoy.protocol.controller.state.ShardCounts;
@@ -20,9 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Evens out bytes inside each zone, and primaries over each shard's voters. It runs after the set
@@ -48,7 +42,10 @@ public final class Rebalancer {
   /** A replica set can have more shards than its target may recover at once. */
   private final List<Move> plannedMoves = new ArrayList<>();
 
-  private final Set<String> sources = new HashSet<>();
+  /** The nodes that have begun to give copies away. */
+  private final Map<String, MoveScan> scansBySource = new HashMap<>();
+
+  private final MoveScan primaryScan = new MoveScan();
 
   private record Move(ShardId shardId, String source, String target) {}
 
@@ -72,16 +69,17 @@ public final class Rebalancer {
       transaction.getRepairQueue().requestRebalance();
       return;
     }
+    boolean isPlanFinished = true;
     if (!isAnyCopyMoving(transaction)) {
       if (plannedMoves.isEmpty()) {
-        planMoves(transaction);
+        isPlanFinished = planMoves(transaction);
       }
       plannedMoves.removeIf(move -> tryMove(transaction, move));
     }
-    if (isAnyCopyMoving(transaction) || balanceAllPrimaries(transaction)) {
+    if (isAnyCopyMoving(transaction) || balanceAllPrimaries(transaction) || !isPlanFinished) {
       transaction.getRepairQueue().requestRebalance();
     } else {
-      sources.clear();
+      scansBySource.clear();
     }
   }
 
@@ -102,133 +100,105 @@ public final class Rebalancer {
                     && transaction.getTopology().hasLiveMajority(shard.getVotersList()));
   }
 
-  /** Returns whether it requested a handover. */
-  private static boolean balanceAllPrimaries(Transaction transaction) {
-    ClusterState state = transaction.getState();
-    List<IndexInfo> plainIndices =
-        state.unfrozenIndices().values().stream()
-            .filter(index -> index.getStream().isEmpty() && ClusterState.isVisible(index))
-            .toList();
+  /** Returns whether it requested a handover, or may do so in another round. */
+  private boolean balanceAllPrimaries(Transaction transaction) {
+    List<MoveOrder.Group> groups = MoveOrder.listGroups(transaction.getState());
     var balancer = new PrimaryBalancer(transaction);
     balancer.balanceWritePrimaries(
-        streamByMoveRank(
-                state,
-                state.listShards(plainIndices).stream()
-                    .map(shard -> ShardId.fromKey(shard.getKey())))
+        groups.stream()
+            .filter(group -> !group.isStream())
+            .flatMap(group -> group.listShardIds().stream())
+            .map(transaction::getShard)
             .toList());
-    balancer.balanceRolledOverPrimaries(shardIds -> streamByMoveRank(state, shardIds));
-    return balancer.hasRequestedHandover();
+    return !balancer.balanceRolledOverPrimaries(primaryScan, groups)
+        || balancer.hasRequestedHandover();
   }
 
-  /**
-   * In this order a stream's generations are adjacent, so they move to the same node. The shards of
-   * one index, and streams with similar names, are scattered, because they tend to be equally busy.
-   */
-  private static Stream<ShardPlacement> streamByMoveRank(
-      ClusterState state, Stream<ShardId> shardIds) {
-    return shardIds
-        .map(shardId -> Map.entry(computeMoveRank(state, shardId), shardId))
-        .sorted(Map.Entry.comparingByKey())
-        // The iterator of a sorted stream would decode every placement before it returns one.
-        .toList()
-        .stream()
-        .map(entry -> requireNonNull(state.shards().get(entry.getValue())));
-  }
-
-  private static int computeMoveRank(ClusterState state, ShardId shardId) {
-    IndexInfo index = requireNonNull(state.indexTable().findOutline(shardId.indexUuid()));
-    String name = ClusterState.getAccessName(index);
-    return new SplittableRandom(((long) name.hashCode() << Integer.SIZE) + shardId.shard())
-        .nextInt();
-  }
-
-  private void planMoves(Transaction transaction) {
+  /** Returns false if another round may find more moves. */
+  private boolean planMoves(Transaction transaction) {
     if (!areSizesKnown(transaction)) {
-      transaction.getRepairQueue().requestRebalance();
-      return;
+      return false;
     }
     Collection<List<ShardPlacement>> sets = ReplicaSets.listShardsBySet(transaction).values();
     double growth = transaction.getSamples().getWriteLoad(transaction).getDataGrowth();
+    List<Transfer> transfers = new ArrayList<>();
     for (List<String> zone : transaction.getTopology().listZones()) {
       // With more nodes than replica sets, some nodes get their share only as the data grows.
       double nodesPerSet =
           (double) zone.size() / Math.max(PlacementGroups.GROUP_COUNT, sets.size());
-      planMoves(
-          transaction, zone, sets, new DiskShares(transaction, Math.clamp(nodesPerSet, 1, growth)));
+      transfers.addAll(
+          pairNodes(
+              transaction, zone, new DiskShares(transaction, Math.clamp(nodesPerSet, 1, growth))));
     }
+    ClusterState state = transaction.getState();
+    List<MoveOrder.Group> groups = transfers.isEmpty() ? List.of() : MoveOrder.listGroups(state);
+    boolean isFinished = true;
+    for (Transfer transfer : transfers) {
+      if (transfer.scan.visitShards(
+          state,
+          groups,
+          Math.ceilDiv(MoveScan.MAX_VISITS_PER_ROUND, transfers.size()),
+          (shardId, outline) ->
+              outline.getVotersList().contains(transfer.source)
+                  && tryPlan(transaction, transfer, List.of(transaction.getShard(shardId))),
+          () -> transfer.remainingCopies <= 0)) {
+        // The replica sets come last.
+        sets.forEach(set -> tryPlan(transaction, transfer, set));
+      } else {
+        isFinished = false;
+      }
+    }
+    return isFinished;
   }
 
   /** Pairs the fullest node of {@code zone} with the emptiest one, and so on inwards. */
-  private void planMoves(
-      Transaction transaction,
-      List<String> zone,
-      Collection<List<ShardPlacement>> sets,
-      DiskShares shares) {
-    Topology topology = transaction.getTopology();
+  private List<Transfer> pairNodes(Transaction transaction, List<String> zone, DiskShares shares) {
     ShardCounts counts = transaction.getCounts();
     List<String> nodes =
         zone.stream()
-            .filter(topology::isAvailable)
+            .filter(transaction.getTopology()::isAvailable)
             .sorted(Comparator.comparingLong(counts::getBytes))
             .toList();
-    int maxMoves = ClusterSettings.getConcurrentRecoveries(transaction.getCluster());
-    Map<String, Transfer> transfersBySource = new HashMap<>();
+    List<Transfer> transfers = new ArrayList<>();
+    Set<ShardKey> plannedKeys = new HashSet<>();
     for (int rank = 0; rank < nodes.size() / 2; rank++) {
       String source = nodes.get(nodes.size() - 1 - rank);
       String target = nodes.get(rank);
       if (shares.getUsedShare(source)
-          > (sources.contains(source) ? TARGET_USED_SHARE : MAX_USED_SHARE)) {
-        sources.add(source);
-        transfersBySource.put(
-            source,
+          > (scansBySource.containsKey(source) ? TARGET_USED_SHARE : MAX_USED_SHARE)) {
+        var transfer =
             new Transfer(
-                target, (counts.getBytes(source) - counts.getBytes(target)) / 2, maxMoves));
+                source,
+                target,
+                scansBySource.computeIfAbsent(source, _ -> new MoveScan()),
+                plannedKeys);
+        transfer.remainingBytes = (counts.getBytes(source) - counts.getBytes(target)) / 2;
+        transfer.remainingCopies =
+            ClusterSettings.getConcurrentRecoveries(transaction.getCluster());
+        transfers.add(transfer);
       }
     }
-    if (transfersBySource.isEmpty()) {
-      return;
-    }
-    for (List<ShardPlacement> unit : listUnits(transaction, sets)) {
-      for (String source : unit.getFirst().getVotersList()) {
-        Transfer transfer = transfersBySource.get(source);
-        if (transfer == null || transfer.remainingCopies() <= 0) {
-          continue;
-        }
-        long bytes = unit.stream().mapToLong(counts::getCopyBytes).sum();
-        if (bytes <= transfer.remainingBytes()
-            && unit.stream()
-                .allMatch(shard -> isMovable(topology, shard, source, transfer.target()))) {
-          unit.forEach(
-              shard ->
-                  plannedMoves.add(
-                      new Move(ShardId.fromKey(shard.getKey()), source, transfer.target())));
-          transfersBySource.put(
-              source,
-              new Transfer(
-                  transfer.target(),
-                  transfer.remainingBytes() - bytes,
-                  transfer.remainingCopies() - unit.size()));
-          break;
-        }
-      }
-    }
+    return transfers;
   }
 
-  /** Returns the groups of shards that move together, with the replica {@code sets} last. */
-  private static List<List<ShardPlacement>> listUnits(
-      Transaction transaction, Collection<List<ShardPlacement>> sets) {
-    ClusterState state = transaction.getState();
-    Stream<ShardId> shardIds =
-        state.indicesByName().values().stream()
-            .filter(index -> !Streams.isWriteIndex(state, index))
-            .flatMap(
-                index ->
-                    IntStream.range(0, index.getShardCount())
-                        .mapToObj(shard -> new ShardId(index.getUuid(), shard)));
-    List<List<ShardPlacement>> units = new ArrayList<>();
-    streamByMoveRank(state, shardIds).forEach(shard -> units.add(List.of(shard)));
-    units.addAll(sets);
-    return units;
+  /** Returns whether {@code transfer} takes {@code shards}, which move together. */
+  private boolean tryPlan(Transaction transaction, Transfer transfer, List<ShardPlacement> shards) {
+    long bytes = shards.stream().mapToLong(transaction.getCounts()::getCopyBytes).sum();
+    if (transfer.remainingCopies <= 0
+        || bytes > transfer.remainingBytes
+        || !shards.stream()
+            .allMatch(
+                shard ->
+                    isMovable(transaction.getTopology(), shard, transfer.source, transfer.target))
+        || !transfer.plannedKeys.add(shards.getFirst().getKey())) {
+      return false;
+    }
+    for (ShardPlacement shard : shards) {
+      plannedMoves.add(new Move(ShardId.fromKey(shard.getKey()), transfer.source, transfer.target));
+    }
+    transfer.remainingBytes -= bytes;
+    transfer.remainingCopies -= shards.size();
+    return true;
   }
 
   /** Returns false if {@code move} has to wait, and true if it has started or is obsolete. */
@@ -284,6 +254,23 @@ public final class Rebalancer {
     return (double) unmeasuredCount <= maxUnmeasuredCount;
   }
 
-  /** What one node may still give to {@code target} in this round. */
-  private record Transfer(String target, long remainingBytes, int remainingCopies) {}
+  /** What {@code source} may still give to {@code target} in this round. */
+  private static final class Transfer {
+    final String source;
+    final String target;
+    final MoveScan scan;
+
+    /** The transfers of one zone share it, so that a shard makes one move there. */
+    final Set<ShardKey> plannedKeys;
+
+    long remainingBytes;
+    int remainingCopies;
+
+    Transfer(String source, String target, MoveScan scan, Set<ShardKey> plannedKeys) {
+      this.source = source;
+      this.target = target;
+      this.scan = scan;
+      this.plannedKeys = plannedKeys;
+    }
+  }
 }

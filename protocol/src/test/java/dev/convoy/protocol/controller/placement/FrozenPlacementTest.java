@@ -137,6 +137,24 @@ class FrozenPlacementTest {
     assertThat(minBytes).isLessThan(32L * FROZEN_COUNT);
   }
 
+  @Test
+  void roundThatMovesCopiesToANewNodeAllocatesNothingPerFrozenShard() {
+    home.register(3);
+    long minBytes = Long.MAX_VALUE;
+    for (int round = 1; round <= 5; round++) {
+      long startBytes = getAllocatedBytes();
+      home.advance(Duration.ofSeconds(5));
+      minBytes = Math.min(minBytes, getAllocatedBytes() - startBytes);
+      assertThat(home.getState().shards().values())
+          .filteredOn(shard -> shard.getLearnersList().contains("home-3"))
+          .hasSize(16);
+      for (int step = 0; step < 6; step++) {
+        home.stepPrimaries();
+      }
+    }
+    assertThat(minBytes).isLessThan(200L * FROZEN_COUNT);
+  }
+
   private void surveyHungNode(ImpairmentDetector detector) {
     Map<String, ImpairmentSurvey> surveys = new HashMap<>();
     for (String name : home.getState().nodes().keySet()) {
