@@ -4,6 +4,7 @@ import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCata
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
@@ -17,6 +18,7 @@ import dev.convoy.protocol.controller.merge.ChangeKeys;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.settings.Names;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +133,37 @@ class TombstoneScopeTest extends TwoClusterTestCase {
     east.adopt(west);
     assertThat(east.getIndex("orders").hasPendingDeletion()).isTrue();
     east.report(east.getShard("orders"), ShardReport.newBuilder().setWrittenAfterDeletion(true));
+
+    mergeChangesOfHome();
+
+    assertThat(east.getIndex("orders").hasPendingDeletion()).isFalse();
+  }
+
+  /** East has deleted an unfollowed copy of the index, and has since adopted the shared one. */
+  @Test
+  void repeatedMergeDoesNotRestartAVoidedDeletionOfAUuid() {
+    home.create("orders");
+    east.follow(home, "*");
+    home.deleteIndex("orders");
+    east.promote(2);
+    for (String key :
+        List.of(
+            ChangeKeys.forDeletion("orders"), ChangeKeys.forDeletion(east.getIndex("orders")))) {
+      east.update(
+          transaction ->
+              transaction.putChange(
+                  CatalogChange.newBuilder()
+                      .setKey(key)
+                      .setOrigin(transaction.createOrigin())
+                      .setMinEpoch(2)
+                      .build()));
+    }
+    mergeChangesOfHome();
+    assertThat(east.getIndex("orders").hasPendingDeletion()).isTrue();
+    east.update(
+        transaction ->
+            PendingDeletions.applyReport(
+                transaction, east.getShard("orders"), /* isWritten= */ true));
 
     mergeChangesOfHome();
 

@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller.merge;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.stream.Stream;
 
@@ -40,13 +41,22 @@ final class ReplacedTombstones {
     transaction.putChange(retained.build());
   }
 
-  /** Returns whether the record of the epoch of {@code tombstone} covers all that it deletes. */
+  /**
+   * Returns whether the record of the epoch of {@code tombstone} covers all that it deletes. For
+   * the tombstone of a UUID, that needs the index to have kept its name.
+   */
   static boolean isRetained(ClusterState state, CatalogChange tombstone) {
     CatalogChange existing = state.changes().get(formatKey(tombstone));
+    ChangeKeys.Parts key = ChangeKeys.parse(tombstone.getKey());
     return existing != null
-        && !ChangeKeys.parse(tombstone.getKey()).isDeletionByUuid()
+        && (!key.isDeletionByUuid() || hasDeletedName(state, key))
         && existing.getMinEpoch() <= tombstone.getMinEpoch()
         && CatalogMarks.ORIGIN_ORDER.compare(existing.getOrigin(), tombstone.getOrigin()) >= 0;
+  }
+
+  private static boolean hasDeletedName(ClusterState state, ChangeKeys.Parts key) {
+    IndexInfo index = state.indices().get(key.getIndexUuid());
+    return index != null && index.getName().equals(key.getDeletedName());
   }
 
   private static String formatKey(CatalogChange tombstone) {
