@@ -120,7 +120,9 @@ class AbandonedTailsTest {
     home.update(Completeness::trackLineage);
     home.create("shared");
     ClusterState backup = home.getState();
-    home.update(transaction -> Incarnations.beginAbove(transaction, 0));
+    // This incarnation is an hour ahead of the clock with which the leader is restored.
+    long laterIncarnation = backup.cluster().getIncarnation() + (3_600L << 20);
+    home.update(transaction -> Incarnations.beginAbove(transaction, laterIncarnation));
     partner.follow(home, "*");
     mirrorLimitedSnapshot(home);
     partner.update(TailSources::acceptLoss);
