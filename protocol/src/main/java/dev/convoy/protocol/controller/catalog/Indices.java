@@ -104,11 +104,8 @@ public final class Indices {
 
   /** Fails above the limit, with a 429 if only the copies of deleted indices exceed it. */
   public static void checkShardLimit(Transaction transaction) {
+    checkLiveShardLimit(transaction, /* countsSuccessorShards= */ true);
     int limit = ClusterSettings.getMaxShardCount(transaction.getCluster());
-    if (transaction.getState().shards().size() > limit) {
-      RetainedDeletions.releaseAtLimit(transaction);
-    }
-    checkLiveShardLimit(transaction);
     if (transaction.getState().shards().size() > limit) {
       throw new ConvoyException(
           ErrorCode.CATALOG_FULL,
@@ -124,10 +121,16 @@ public final class Indices {
    * snapshot.
    */
   public static void checkLiveShardLimit(Transaction transaction) {
+    checkLiveShardLimit(transaction, /* countsSuccessorShards= */ false);
+  }
+
+  /** Above the limit, first removes the copies that only snapshots need. */
+  private static void checkLiveShardLimit(Transaction transaction, boolean countsSuccessorShards) {
     int limit = ClusterSettings.getMaxShardCount(transaction.getCluster());
     int shardCount = transaction.getState().shards().size();
     if (shardCount <= limit
-        || shardCount - RetainedDeletions.countSuccessorShards(transaction) <= limit) {
+        || (!countsSuccessorShards
+            && shardCount - RetainedDeletions.countSuccessorShards(transaction) <= limit)) {
       return;
     }
     RetainedDeletions.releaseAtLimit(transaction);
