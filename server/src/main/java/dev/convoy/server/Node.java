@@ -192,7 +192,7 @@ public final class Node implements Closeable {
     new CatalogEndpoints(metadata).registerRoutes(router);
     new AliasEndpoints(metadata).registerRoutes(router);
     new ResourceEndpoints(metadata).registerRoutes(router);
-    new FailoverEndpoints(metadata, monitor).registerRoutes(router);
+    new FailoverEndpoints(metadata, monitor, joined).registerRoutes(router);
     new MaintenanceEndpoints(metadata).registerRoutes(router);
     new RepairEndpoint(metadata).registerRoutes(router);
     admin.registerRoutes(router);

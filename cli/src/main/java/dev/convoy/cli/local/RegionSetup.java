@@ -72,10 +72,13 @@ record RegionSetup(ClusterManifest manifest, ProcessSupervisor supervisor) {
         () -> manifest.regions().stream().anyMatch(RegionSetup::isWritable));
   }
 
+  /** Not the load balancer's check, which some nodes of a large region fail for a minute. */
   private static boolean isWritable(Region region) {
     return region.nodes().stream()
+        .map(node -> node.createClient().send("GET", "/_failover", null))
         .allMatch(
-            node -> node.createClient().send("GET", "/_failover/writable", null).isSuccessful());
+            response ->
+                response.isSuccessful() && response.parseJson().path("writable").asBoolean());
   }
 
   private Map<String, List<String>> listSeeds(Region region) {

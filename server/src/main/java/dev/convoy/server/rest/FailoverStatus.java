@@ -16,6 +16,7 @@ import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.metadata.MetadataNode;
 import dev.convoy.server.monitor.MonitorRegistry;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -45,11 +46,20 @@ public record FailoverStatus(MetadataNode metadata) {
         "impaired", () -> getImpairment() == Impairment.THROTTLED ? null : describeImpairment());
   }
 
-  /** As {@link #describeWritability}, but a slow node sends the load balancer to other nodes. */
-  public ObjectNode describeNodeWritability() {
+  /**
+   * As {@link #describeWritability}, but a slow or starting node sends the load balancer to other
+   * nodes.
+   */
+  public ObjectNode describeNodeWritability(Duration timeSinceJoin) {
     ObjectNode body = describeWritability();
-    return body.path("writable").asBoolean()
-            && Impairments.shouldDivertClients(metadata.getState(), metadata.getNodeName())
+    if (!body.path("writable").asBoolean()) {
+      return body;
+    }
+    ClusterState state = metadata.getState();
+    if (StartupDiversion.shouldDivertClients(state, metadata.getNodeName(), timeSinceJoin)) {
+      return body.put("writable", false).put("reason", "the node has just started, and is slow");
+    }
+    return Impairments.shouldDivertClients(state, metadata.getNodeName())
         ? body.put("writable", false).put("reason", describeImpairment())
         : body;
   }

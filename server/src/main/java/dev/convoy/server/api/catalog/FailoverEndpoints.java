@@ -36,8 +36,12 @@ public final class FailoverEndpoints {
 
   private final MetadataNode metadata;
   private final FailoverStatus status;
+  private final CompletableFuture<Long> joinedAtNanos;
 
-  public FailoverEndpoints(MetadataNode metadata, MonitorRegistry monitor) {
+  /** {@code joined} completes with the node's first cluster state. */
+  public FailoverEndpoints(
+      MetadataNode metadata, MonitorRegistry monitor, CompletableFuture<?> joined) {
+    joinedAtNanos = joined.thenApply(_ -> System.nanoTime());
     this.metadata = metadata;
     status = new FailoverStatus(metadata);
     status.registerMetrics(monitor);
@@ -144,7 +148,9 @@ public final class FailoverEndpoints {
   }
 
   private RestResponse checkWritable() {
-    ObjectNode body = status.describeNodeWritability();
+    long nowNanos = System.nanoTime();
+    ObjectNode body =
+        status.describeNodeWritability(Duration.ofNanos(nowNanos - joinedAtNanos.getNow(nowNanos)));
     return RestResponse.ofJson(body.path("writable").asBoolean() ? 200 : 503, body);
   }
 
