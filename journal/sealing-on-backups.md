@@ -29,6 +29,9 @@ then seals by itself. The balancer of rolled-over primaries now leaves large uns
 At first the controller also required all three voters to be healthy. On 39 home nodes, of which 7 had `CPU_STEAL`, 5 of 14 write primaries then sealed their whole generation, at a quarter to half of a core for a minute.
 That the impairments were the reason is inferred from their sets. An impaired backup is now only excluded as the target.
 
+Only generations of 100,000 operations were offered at first. With a rollover after a few minutes most are smaller, and in the sixth run write primaries sealed those with up to 0.4 cores. The limit is now 10,000.
+On one set at 25,000 events/s, with 40% of the cores taken, backups then sealed 33 of 33 generations instead of 3. Over the 33 s of sealing the primary used 0.57 cores instead of 0.88, and the run's p99 acknowledgement was 42 ms instead of 52 (one run each).
+
 The price is an election per generation, and building the columns that the backup has [omitted](omitted-columns.md).
 
 Random seeds seldom get an offer accepted, because they force most compactions and keep every node equally busy: 120 seeds of `--freeze` had 10 handovers. `ScriptedSealingTest` therefore

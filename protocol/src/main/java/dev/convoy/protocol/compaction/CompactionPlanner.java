@@ -44,8 +44,8 @@ public final class CompactionPlanner {
   /** A sealed generation is sealed again once it has grown by one part in this many. */
   private static final int RESEAL_GROWTH_DIVISOR = 10;
 
-  /** Sealing fewer operations takes under a second, which is not worth an election. */
-  public static final long MIN_OFFERED_COUNT = 100_000;
+  /** Sealing fewer operations takes about 0.1 s, which is not worth an election. */
+  public static final long MIN_OFFERED_COUNT = 10_000;
 
   /** A handover that has not happened after this many steps delays the sealing no further. */
   static final int MAX_HANDOVER_WAIT_COUNT = 20;
