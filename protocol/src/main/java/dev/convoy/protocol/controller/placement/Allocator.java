@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -79,7 +80,7 @@ public final class Allocator {
         inheritVoters(transaction, predecessor, shard, voterCount);
       }
       boolean isInherited = shard.getVotersCount() > 0;
-      addMissingVoters(transaction, shard, voterCount);
+      addMissingVoters(transaction, model, shard, voterCount);
       if (RunningTime.isRolledOver(index)) {
         balancer.balanceOldShard(shard, isInherited);
       } else {
@@ -259,14 +260,32 @@ public final class Allocator {
         .addAllAutomaticReplicas(automatic);
   }
 
+  /**
+   * A voter of {@code model} stays unless a healthier node can replace it. While a zone is down,
+   * each shard of a set would otherwise get another dead node.
+   */
   private static void addMissingVoters(
-      Transaction transaction, ShardPlacement.Builder shard, int voterCount) {
+      Transaction transaction,
+      @Nullable ShardPlacement model,
+      ShardPlacement.Builder shard,
+      int voterCount) {
+    Topology topology = transaction.getTopology();
     while (shard.getVotersCount() < voterCount) {
       String node = selectVoter(transaction, shard.getVotersList(), voterCount, _ -> true);
       if (node == null) {
         return;
       }
-      shard.addVoters(node);
+      Predicate<String> isEquallyGood =
+          voter ->
+              model != null
+                  && model.getVotersList().contains(voter)
+                  && !voter.equals(model.getLeavingVoter())
+                  && topology.getHealth(voter) == topology.getHealth(node)
+                  && (!topology.isLeaving(voter) || topology.isLeaving(node))
+                  && topology.getZone(voter).equals(topology.getZone(node));
+      shard.addVoters(
+          Objects.requireNonNullElse(
+              selectVoter(transaction, shard.getVotersList(), voterCount, isEquallyGood), node));
     }
   }
 
