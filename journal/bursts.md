@@ -66,4 +66,4 @@ A stream that is being written also rolls over in these cases, at most once in t
 
 A *burst* is relieved within seconds. A group has one if it takes 1.25 times the rate of its sets for 3 s, or if writes wait for the CPU of one of its primaries for 3 s.
 Such a backlog lowers the rate per set to no less than half of the target, and counts for nothing in an episode of steal or if most groups have one. Three nodes must have under a third of its load. Streams then move to lighter groups, and the group gets sets for the rate that clients offer, including refused events. A stream gets at most four
-such rollovers in ten minutes.
+such rollovers in ten minutes. No burst counts [for 30 s after a failover](bugs/fleet-5-catch-up-splits-groups.md).

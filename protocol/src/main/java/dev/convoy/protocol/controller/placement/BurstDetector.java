@@ -50,6 +50,12 @@ final class BurstDetector {
 
   private static final long PLAN_INTERVAL_MILLIS = 4_000;
 
+  /** Clients that a failover has stalled catch up for this long, which looks like a burst. */
+  private static final long CATCH_UP_MILLIS = 30_000;
+
+  /** An overload can cause failovers, which must not keep it from being relieved. */
+  private static final long MIN_CATCH_UP_INTERVAL_MILLIS = 3 * CATCH_UP_MILLIS;
+
   /** Three of the samples that arrive about once a second. */
   private static final long MIN_RATE_MILLIS = 2_800;
 
@@ -58,6 +64,7 @@ final class BurstDetector {
   private final Map<ShardId, ShardRate> shardRates = new HashMap<>();
   private final long[] nextGroupMillis = new long[PlacementGroups.GROUP_COUNT + 1];
   private long nextPlanMillis = Long.MIN_VALUE;
+  private long nextCatchUpMillis = Long.MIN_VALUE;
 
   /**
    * The basis of a new plan.
@@ -83,6 +90,14 @@ final class BurstDetector {
       double rate =
           1e3 * (double) Math.max(0, end - previous.end) / (double) (nowMillis - previous.millis);
       shardRates.put(shardId, new ShardRate(end, nowMillis, rate));
+    }
+  }
+
+  /** Records that a write shard's primary has failed. Every bulk has waited for it. */
+  void recordFailover(long nowMillis) {
+    if (nowMillis >= nextCatchUpMillis) {
+      nextCatchUpMillis = nowMillis + MIN_CATCH_UP_INTERVAL_MILLIS;
+      nextPlanMillis = nowMillis + CATCH_UP_MILLIS;
     }
   }
 

@@ -355,6 +355,7 @@ public final class ImpairmentDetector {
           && (!state.indexTable().isFrozen(shard.getKey().getIndexUuid())
               || ++frozenCount <= ShardReconciler.MAX_SHARDS_PER_TICK)) {
         String successor = Allocator.selectSuccessor(transaction, shard, candidates);
+        transaction.getSamples().recordFailover(transaction, shard);
         PlacementLog.recordElection(
             transaction, shard, successor, PlacementLog.describeUnusableNode(transaction, name));
         transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), successor));

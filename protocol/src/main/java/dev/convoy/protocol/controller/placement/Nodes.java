@@ -261,6 +261,7 @@ public final class Nodes {
             ? shard.getPrimary()
             : Allocator.selectSuccessor(transaction, shard, candidates);
     PlacementLog.recordElection(transaction, shard, primary, reason);
+    transaction.getSamples().recordFailover(transaction, shard);
     return ShardReconciler.startTerm(shard.toBuilder(), primary);
   }
 

@@ -94,6 +94,14 @@ public final class ShardSamples {
     }
   }
 
+  /** Records that an election replaces the failed primary of {@code shard}. */
+  void recordFailover(Transaction transaction, ShardPlacement shard) {
+    IndexInfo index = transaction.getState().unfrozenIndices().get(shard.getKey().getIndexUuid());
+    if (index != null && !RunningTime.isRolledOver(index) && rates.isWritten(index.getStream())) {
+      bursts.recordFailover(transaction.getRunningMillis());
+    }
+  }
+
   public void recordSearches(Map<Long, Long> countsByIndexUuid) {
     countsByIndexUuid.forEach((uuid, count) -> searchesByIndex.merge(uuid, count, Long::sum));
   }

@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the controller second by second against primaries that accept no more than a set rate. */
@@ -88,6 +89,37 @@ class BurstDetectorTest {
 
     assertThat(sumOfferedRates().getOrDefault(weakNode, 0.0)).isLessThan(maxRate);
     assertNoRolloverFollows();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15,false", "40,true"})
+  void onlyABurstThatOutlastsTheCatchUpAfterAFailoverIsRelieved(
+      int seconds, boolean expectsRelief) {
+    createSettledFleet(200);
+    int indexCount = countIndices();
+    double[] usualRates = fleet.rates.clone();
+
+    fleet.leader.setAlive(listWriteShards(fleet.leader, 100).getFirst().getPrimary(), false);
+    Arrays.setAll(fleet.rates, rank -> 1.6 * usualRates[rank]);
+    runSeconds(seconds);
+    Arrays.setAll(fleet.rates, rank -> usualRates[rank]);
+    runSeconds(30);
+
+    assertThat(countIndices() > indexCount).isEqualTo(expectsRelief);
+  }
+
+  @Test
+  void repeatedFailoversDoNotPreventRelief() {
+    createSettledFleet(200);
+    fleet.rates[0] *= 3;
+    for (int round = 0; round < 4; round++) {
+      fleet.leader.setAlive(
+          listWriteShards(fleet.leader, 100 + round).getFirst().getPrimary(), false);
+      runSeconds(10);
+    }
+
+    assertThat(fleet.leader.getController().takePlacementLog())
+        .anyMatch(line -> line.contains("a burst or a backlog"));
   }
 
   @Test
