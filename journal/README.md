@@ -65,7 +65,7 @@ The [manual](../README.md#manual) describes today's.
 | [slow-nodes](slow-nodes.md) | Moving roles away from slow nodes |
 | [primary-selection](primary-selection.md) | Selecting primaries by speed and steal |
 | [group-commit](group-commit.md) | The roofline of a primary, the rate per set, and grouped requests |
-| [inline-turns](inline-turns.md) | Fewer wake-ups and log frames on the way to an acknowledgement, and what the fixes after 0.4.0 cost there |
+| [inline-turns](inline-turns.md) | Fewer wake-ups and log frames on the way to an acknowledgement, the priority of validation, and what the fixes after 0.4.0 cost there |
 | [cold-primaries](cold-primaries.md) | What a new primary costs, its warm-up, restarted nodes, and which handovers pay |
 | [silent-nodes](silent-nodes.md) | Silent primaries and failed links |
 | [search-scaling](search-scaling.md) | Search replicas for the shards of busy nodes |

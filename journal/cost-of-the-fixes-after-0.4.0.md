@@ -21,7 +21,7 @@ A cost of a few percent would not show. Bytes between zones were 199-211 per eve
 
 Not measured with alternating runs:
 
-- **Overload.** With a throttled leader on a busy machine, one run acknowledged 17% fewer events than 0.4.0, and 29% fewer forwarded ones. If that repeats, try a larger `MIN_RENEWAL_NANOS` of the [request leases](request-leases.md).
+- **Overload.** With a throttled leader on a busy machine, one run acknowledged 17% fewer events than 0.4.0, and 29% fewer forwarded ones. Twelve later pairs [did not repeat that](inline-turns.md#what-the-fixes-after-040-cost-here), but slow forwarded writes do outlast their [leases](request-leases.md).
 - **Catalog changes.** Each Raft batch takes a second fsync, for the [marker](raft-files.md).
 - **Query shapes,** after the compilation budget.
 - **Snapshots.** An unchanged one of 3,500 shards took 1.8 s instead of 0.7 s, in one run each. A deletion reads its index's objects once, calculated at 10 s per GB.

@@ -52,4 +52,4 @@ A slow commit makes larger groups, so the cost falls when the machine is short o
 | With | 11,292 | 27.7 | 9.3 / 51 |
 
 That is its worst case, since the driver sends at even intervals and most commits end within one. With random arrivals and the fleet's commit of 4.4 ms, 300 requests make 165 groups (calculated).
-There are more frames than requests because a backup's answer wakes the loop in the middle of a validation. Holding records back until then would change their order relative to the loop's other tasks, and was not built.
+There are more frames than requests because a backup's answer wakes the loop in the middle of a validation. [Inline turns](inline-turns.md) later ended that.

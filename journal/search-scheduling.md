@@ -88,7 +88,7 @@ N is the number of cores. The threads marked * are single loops or lie below the
 | `search-timer`*, `search-quantum`, `search-replay` | 1 each | Hedging and cancellation; the scheduler's timer; the warm-up of a cold node | Only the last |
 | `replication`* | 1 | The replication protocol of every shard | No |
 | `packer` | 1 | Packing records for followers | No |
-| `shard-worker`, `id-check` | N each | Validating writes, a large request on several at once; applying records; reading history. Checking ids | Briefly |
+| `write-worker`, `shard-worker`, `id-check` | N each | Validating writes, a large request on several at once. Applying records and reading history. Checking ids | Briefly |
 | `shard-compact` | N/2 | Compactions. Those that no user requested take N/16 of the threads, at least 1 | Yes |
 | `shard-flush`, `-rebuild`, `-merge` | N/4, N/4, N/8, at least 2 | Flushes, file removal; replacing copies; merges | Yes |
 | `shard-disk`, `segment-scrub`, `log-write`*, `wal-write`*, `wal-delete`*, `segment-unmap`* | 1 each | File operations that the threads above must not wait for | Yes |

@@ -105,10 +105,12 @@ Not measured: G1 under the same overload, and ZGC with every heap budget full. Z
 | Threads | Scheduling |
 |---|---|
 | `http`, `transport-search`, `shard-worker`, `id-check`, `request-worker` | From Linux 6.12, they preempt other threads when they wake |
-| `transport`, `transport-metadata`, `replication`, `wal-write` | The same, at [nice -5](shedding-reads.md#following-on-a-saturated-node) |
+| `transport`, `transport-metadata`, `replication`, `wal-write`, [`write-worker`](inline-turns.md#validation-outranks-other-work) | The same, at [nice -5](shedding-reads.md#following-on-a-saturated-node) |
 | `search`, virtual threads | Nice 5 |
+| The VM thread | Nice -10 |
 | ZGC | Nice -10 while the heap is over 75% full |
 | Flushes, merges, compactions, uploads, snapshots, the term directory, scrubbing and the optimizing compiler | `SCHED_IDLE`, while the others leave a tenth of a core |
 
 If background threads get less, flushes and the compiler have nice 0, and the others nice 10 for the first 30 s; `convoy_background_idle_priority` is then 0. A wait for a shard lock lifts its owner.
+All nice values are 5 lower if the process may set -15.
 `write-warm-up` compiles a primary's code from writes that its node coordinates.
