@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -258,14 +259,27 @@ final class ThreadPriorities {
    * which of the system's threads it is. Thread-safe.
    */
   void onLockWait(Thread owner) {
-    if (backgroundPriority == Priority.NORMAL
-        || !BACKGROUND_NAMES.matcher(owner.getName()).lookingAt()
-        || BACKGROUND_NAMES.matcher(Thread.currentThread().getName()).lookingAt()) {
+    if (BACKGROUND_NAMES.matcher(owner.getName()).lookingAt()
+        && !BACKGROUND_NAMES.matcher(Thread.currentThread().getName()).lookingAt()) {
+      liftThreads(owner.getName()::startsWith);
+    }
+  }
+
+  /**
+   * Lifts the optimizing compiler until the next interval. Deoptimized methods are interpreted
+   * until it runs, and cold ones wait for its queue's lock. Thread-safe.
+   */
+  void onSearchWait() {
+    liftThreads(name -> name.startsWith("C2 Compiler"));
+  }
+
+  private void liftThreads(Predicate<String> nameFilter) {
+    if (backgroundPriority == Priority.NORMAL) {
       return;
     }
     backgroundThreads.forEach(
         (id, thread) -> {
-          if (owner.getName().startsWith(thread.name) && !thread.isLifted.get()) {
+          if (nameFilter.test(thread.name) && !thread.isLifted.get()) {
             scheduler.trySetPriority(id, Priority.NORMAL);
             thread.isLifted.set(true);
           }

@@ -67,7 +67,13 @@ public final class ReadExecutor implements Executor, AutoCloseable {
             this::startThread,
             task -> {
               var _ =
-                  timer.schedule(task, SearchScheduler.FIRST_QUANTUM_NANOS, TimeUnit.NANOSECONDS);
+                  timer.schedule(
+                      () -> {
+                        task.run();
+                        onQuantum(executors);
+                      },
+                      SearchScheduler.FIRST_QUANTUM_NANOS,
+                      TimeUnit.NANOSECONDS);
             },
             System::nanoTime);
     executors.registerQueue("search-levels", scheduler::countWaitingTasks);
@@ -82,6 +88,12 @@ public final class ReadExecutor implements Executor, AutoCloseable {
                 SliceThreads::readProcessCpuNanos,
                 System::nanoTime),
             scheduler::checkPreemption);
+  }
+
+  private void onQuantum(NodeExecutors executors) {
+    if (scheduler.hasWaitingTask()) {
+      executors.onSearchWait();
+    }
   }
 
   /** Two token buckets of an I/O thread, each as the time at which it is no longer empty. */
