@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Registration, liveness, drain and removal of nodes. */
 public final class Nodes {
@@ -212,11 +213,11 @@ public final class Nodes {
   private static void replacePrimaries(
       Transaction transaction, String restartedNode, boolean keepsFrozenTerms) {
     ClusterState state = transaction.getState();
+    Predicate<ShardPlacement> hasRestarted = shard -> shard.getPrimary().equals(restartedNode);
     List<ShardPlacement> shards = new ArrayList<>(state.listUnfrozenShards());
     shards.removeIf(
         shard ->
-            !shard.getPrimary().equals(restartedNode)
-                && transaction.getTopology().isAlive(shard.getPrimary()));
+            !hasRestarted.test(shard) && transaction.getTopology().isAlive(shard.getPrimary()));
     // The other shards avoid the successors of the write shards.
     shards.sort(
         Comparator.comparing(
@@ -225,13 +226,10 @@ public final class Nodes {
     if (!keepsFrozenTerms) {
       // Only the outlines of frozen generations lack a key.
       shards.addAll(
-          state
-              .shardTable()
-              .selectByOutline(
-                  shard -> !shard.hasKey() && shard.getPrimary().equals(restartedNode)));
+          state.shardTable().selectByOutline(shard -> !shard.hasKey() && hasRestarted.test(shard)));
     }
     for (ShardPlacement shard : shards) {
-      if (shard.getPrimary().equals(restartedNode)) {
+      if (hasRestarted.test(shard)) {
         transaction.putShard(startElection(transaction, shard, "the primary has restarted"));
       } else {
         transaction.putShard(replaceDeadPrimary(transaction, shard));
