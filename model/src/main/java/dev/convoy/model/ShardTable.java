@@ -11,6 +11,7 @@ import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Predicate;
@@ -57,7 +58,9 @@ public final class ShardTable {
     return outlineCounts;
   }
 
-  /** Returns the placements whose outlines match, by id. It visits none unless one matches. */
+  /**
+   * Returns the placements whose outlines match, by id. It visits no frozen one unless one matches.
+   */
   public List<ShardPlacement> selectByOutline(Predicate<ShardPlacement> predicate) {
     return selectSlots(predicate)
         .map(entry -> readPlacement(entry.getKey(), entry.getValue(), false))
@@ -74,10 +77,15 @@ public final class ShardTable {
   private Stream<Map.Entry<ShardId, ShardSlot>> selectSlots(Predicate<ShardPlacement> predicate) {
     Set<ShardPlacement> matching =
         outlineCounts.keySet().stream().filter(predicate).collect(Collectors.toSet());
-    return matching.isEmpty()
-        ? Stream.empty()
-        : slots.entrySet().stream()
-            .filter(entry -> matching.contains(entry.getValue().getOutline()));
+    // A placement that is not encoded is its own outline, and so names its slot.
+    if (matching.stream().allMatch(ShardPlacement::hasKey)) {
+      return matching.stream()
+          .map(shard -> ShardId.fromKey(shard.getKey()))
+          .sorted()
+          .map(shardId -> Map.entry(shardId, Objects.requireNonNull(slots.get(shardId))));
+    }
+    return slots.entrySet().stream()
+        .filter(entry -> matching.contains(entry.getValue().getOutline()));
   }
 
   /** Applies removals, then insertions. {@code indices} includes {@code delta}. */

@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.ShardTable;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
@@ -103,18 +104,42 @@ class EncodedEntriesTest {
     assertThat(table.getFrozenOutlines()).extracting(IndexInfo::getStream).containsExactly("many");
     assertThat(table.selectByOutline(isSelected).map(IndexInfo::getUuid)).containsExactly(2L, 1L);
 
-    long minBytes = Long.MAX_VALUE;
-    for (int run = 0; run < 3; run++) {
-      long startBytes = getAllocatedBytes();
-      table.selectByOutline(isSelected).forEach(_ -> {});
-      minBytes = Math.min(minBytes, getAllocatedBytes() - startBytes);
-    }
-    assertThat(minBytes).isLessThan(8L * table.getByUuid().size());
+    assertThat(measureAllocatedBytes(() -> table.selectByOutline(isSelected).forEach(_ -> {})))
+        .isLessThan(8L * table.getByUuid().size());
   }
 
-  private static long getAllocatedBytes() {
-    return ((com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean())
-        .getCurrentThreadAllocatedBytes();
+  @Test
+  void selectionOfUnfrozenPlacementsSkipsTheFrozenOnes() {
+    MetadataDelta.Builder delta = MetadataDelta.newBuilder();
+    for (long uuid = 1; uuid <= 1_000; uuid++) {
+      delta
+          .addIndicesBuilder()
+          .setUuid(uuid)
+          .setName("index-" + uuid)
+          .setFreezeId(uuid <= 3 ? 0 : uuid);
+      delta
+          .addShardsBuilder()
+          .setKey(new ShardId(uuid, 0).toKey())
+          .setPrimary(uuid <= 3 ? "few" : "many");
+    }
+    ShardTable table = ClusterState.EMPTY.apply(delta.build()).shardTable();
+    Predicate<ShardPlacement> isSelected = shard -> shard.getPrimary().equals("few");
+
+    assertThat(table.selectByOutline(isSelected)).isEqualTo(delta.getShardsList().subList(0, 3));
+    assertThat(measureAllocatedBytes(() -> table.selectByOutline(isSelected)))
+        .isLessThan(8L * delta.getShardsCount());
+  }
+
+  /** The first run also allocates for loading classes. */
+  private static long measureAllocatedBytes(Runnable task) {
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long minBytes = Long.MAX_VALUE;
+    for (int run = 0; run < 3; run++) {
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      task.run();
+      minBytes = Math.min(minBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
+    }
+    return minBytes;
   }
 
   private static ShardPlacement createOutline(String primary) {
