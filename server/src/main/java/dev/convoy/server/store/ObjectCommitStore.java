@@ -416,6 +416,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   }
 
   private boolean collectLeftObjects(ShardId shardId) throws IOException, InterruptedException {
+    // A deletion begins a term in each of its shards, and the sweeper lists the removed ones.
+    if (!control.getState().shards().containsKey(shardId)) {
+      return true;
+    }
     Set<ObjectKey> keys = collector.listKeys(shardId);
     long maxGeneration =
         GarbageRules.getMaxGarbageGeneration(

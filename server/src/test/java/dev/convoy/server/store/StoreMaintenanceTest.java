@@ -193,6 +193,18 @@ class StoreMaintenanceTest {
   }
 
   @Test
+  void queuedCollectionOfARemovedShardListsNothing() throws Exception {
+    assignPrimary(region.getPlacement().toBuilder().setTerm(2));
+    applyDelta(MetadataDelta.newBuilder().addRemovedShards(SHARD.toKey()));
+    region.store.listingCount.set(0);
+
+    commitStore.runDueCollections();
+
+    assertThat(region.store.listingCount).hasValue(0);
+    assertThat(commitStore.isCollectionPending(SHARD)).isFalse();
+  }
+
+  @Test
   void newPrimaryReportsAMissingManifestOnceThePrefixIsOwned() throws Exception {
     ObjectKey manifestKey = uploadAndDeleteManifest();
     ownsPrefix = false;
