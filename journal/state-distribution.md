@@ -30,5 +30,5 @@ Other clusters' catalog deltas cannot end early, because their freshness mark de
 ## Left alone
 
 - Every upload to the object store is a state change that all nodes receive: 16 a second at the full load, and 42 while sealing. An idle node spends 0.014 cores on them and on heartbeats. A minimum interval
-  between responses would have to exceed 60 ms to save any, and would add as much to the staleness of followers.
+  between responses would have to exceed 60 ms to save any, and would add as much to the staleness of followers. The controller [now groups those commands](idle-shards.md#why-the-promises-hold) instead.
 - The transport compresses these responses a second time between zones. At 100 changes a second, that was 60% of the leader's `transport-metadata` thread.

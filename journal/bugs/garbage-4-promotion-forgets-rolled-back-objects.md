@@ -10,5 +10,6 @@ Status: fixed
 - **Fix.** Every new primary collects its shard's garbage once, and `_erasure` is pending until then. Below feature level 3 only a following shard does so, because a retention is not recorded there.
 - **Cost.** One listing per shard and change of primary, at most 50 per second and node. The collection now lists first, and sends a read barrier to the controller only if an object is newer than the commit that it knows. A boot would otherwise have sent one command per shard.
 - **Rejected.** Collecting from `CommitVerifier` would share its listing, but keep `_erasure` pending five times as long. Recording the failed deletion in the placement adds a state, and misses a primary that dies before it records it.
+- **Later.** The two [share a listing](../idle-shards.md#why-the-promises-hold), and an erasure request starts the collection at once.
 - **Test.** `StoreMaintenanceTest.newPrimaryReportsAndDeletesWhatItsPredecessorLeft`.
 - **Script.** `system-tests/cases/objects/garbage_4_promotion_forgets_rolled_back_objects.py`
