@@ -40,7 +40,6 @@ final class HostedCopy implements ShardService.LocalCopy {
   private static final int MIN_CATCH_UP_BATCH_BYTES = 128 << 10;
   private static final long SETTLED_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SETTLING_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final long NEW_SHARD_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   final long copyId;
   final CopyStatus status;
@@ -235,15 +234,12 @@ final class HostedCopy implements ShardService.LocalCopy {
       return context.diskSpace.isExhausted() && getStalenessNanos() > SETTLED_STALENESS_NANOS;
     }
     long nowNanos = System.nanoTime();
-    // All copies of a new shard start as stale as their cluster's catalog, so none is preferable.
-    if (initialEnd == 0
-        && status.isReadable(0)
-        && nowNanos - createdAtNanos < NEW_SHARD_GRACE_NANOS) {
-      return false;
-    }
     long sinceNanos = Objects.requireNonNullElse(settlingSinceNanos, nowNanos);
     settlingSinceNanos = sinceNanos;
-    if (getStalenessNanos() <= SETTLED_STALENESS_NANOS
+    // All copies of a new shard start as stale as their cluster's catalog, so none is preferable.
+    boolean startedWithShard = initialEnd == 0 && status.isReadable(0);
+    if (startedWithShard
+        || getStalenessNanos() <= SETTLED_STALENESS_NANOS
         || nowNanos - sinceNanos > MAX_SETTLING_NANOS) {
       isSettled = true;
     }
