@@ -121,6 +121,10 @@ the leader became complete probably hides it, and the seeds below level 3, which
 
 At 8cfc7491, `--local` passed 5,000 seeds from 158.4M. The default mode failed [one](bugs/retention-3-merged-generation-keeps-shorter-policy.md) of 5,000 from 158.3M.
 
+At b665f632, `--freeze` passed 600 seeds from 160M. With the exact check of a joiner's version, the seeds that fail whole regions passed 1,500 from 5; a sweep from 161M was stopped after it had found [versions-3](bugs/versions-3-lower-versions-of-many-boots-displace-tail.md).
+With that fix, they passed 500 from 162M, `--names` 500 from 163M, `--undelete` 150 from 164M and `--freeze` 300 from 166M. `--reunions` failed [one](bugs/tombstone-4-repeated-uuid-tombstone-blocks-merge.md) of 200 from 165M.
+With both fixes, `--reunions` passed 700 from 167M, `--local` 500 from 168M, `--catalogs --local` 700 from 169M, and the seeds that fail whole regions 1,000 from 170M.
+
 ## The scenarios
 
 | Share of seeds | Scenario |
