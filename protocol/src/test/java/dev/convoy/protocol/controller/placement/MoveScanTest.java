@@ -86,7 +86,7 @@ class MoveScanTest {
     for (int number = 0; number < STREAM_COUNT; number++) {
       StreamInfo.Builder stream = delta.addStreamsBuilder().setName("events-" + number);
       for (int generation = 0; generation <= FROZEN_GENERATION_COUNT; generation++) {
-        long uuid = delta.getIndicesCount() + 1;
+        long uuid = delta.getIndicesCount() + 1L;
         stream.addIndexUuids(uuid);
         delta
             .addIndicesBuilder()
