@@ -92,3 +92,8 @@ A handover costs 0.2 to 0.5 s of all bulks, then the columns and a new upload of
 | To balance write primaries, as after a node's return | Kept. The source leads at least two sets more than the target, and a target that is starting waits |
 | To a backup that is sealing | Not avoided. It took 294 ms in one run, as long as any other, and the backup now starts no further seal for 30 s |
 | To a voter that leads another set | [Avoided](bugs/handover-2-election-doubles-a-primary.md) |
+
+## What still stands in the way
+
+The primary of a new set has no standby connections. When the sixth run doubled its load, three of the four new primaries that were examined spent 0.9 to 1.4 s on the handshakes of 200 coordinators, and all of them about 0.3 cores on compilation.
+The old primaries fell to about a third of their rate for 5 s, because every bulk waits for all. Connecting every node to every other in advance would take 40,000 connections, and was not tried.
