@@ -170,6 +170,7 @@ The [manual](../README.md#manual) describes today's.
 | [earlier-measurements](earlier-measurements.md) | The figures of earlier commits |
 | [scale](scale.md) | Runs on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits |
+| [idle-copies](idle-copies.md) | What thousands of idle copies cost the replication loop when a zone fails and returns |
 | [idle-shards](idle-shards.md) | What frozen shards cost the controller, the store's maintenance and idle nodes |
 | [state-distribution](state-distribution.md) | Large changes of the cluster state on many nodes |
 | [cost-of-the-fixes-after-0.4.0](cost-of-the-fixes-after-0.4.0.md) | The main job against 0.4.0, and the new waits |

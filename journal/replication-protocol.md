@@ -164,6 +164,6 @@ Each period in which the leader is complete has a random completion id in the cl
 a vouch only from a source with the same id, and passes on no freshness from before it had that id. A restored leader's vouch
 therefore never counts under a catalog from before the restore.
 
-A flushed copy without events for a second becomes idle. Idle copies with the same sessions share one freshness value, and no
+A flushed copy without events for a second becomes idle, and a frozen one [sooner](idle-copies.md). Idle copies with the same sessions share one freshness value, and no
 tick or probe visits them. This is correct only if a copy leaves its group before it changes, so every event enters through
 `ShardCopy.handleEvent`, which also checks its invariants. A violation fails only that copy. A session of [frozen](../docs/failover.md#frozen-generations) copies alone probes every 45 s.
