@@ -26,6 +26,8 @@ Each row compares builds that differ in that change, unless it says otherwise.
 | A queued collection skips a removed shard | The same | 23.6-28.2 | 1.7-1.8 |
 | An inherited shard's collection shares the listing of its verification | Millicores of virtual threads in 30 s after a restart; three nodes, two runs each | 88-100 | 31-35 |
 | Records of uploads share state versions | Versions in 45 s of sealing and freezing 400 generations, with the interval of 200 nodes | 1,354, 1,012 | 705, 706 |
+| `SnapshotWorker` visits only the deleted indices without a final commit | Millicores of `snapshots` on a data node, with 9,600 indices that can be undeleted, and four deletions and four node changes a second; one run | 75 | 4.5 |
+| A deletion looks up its own snapshot | In that run, its share of the thread that also answers heartbeats, ms per deletion | 12 | Not profiled again |
 | No proactive major collections | Millicores of `ZWorkerOld` on a coordinator with 2 GiB, over 300 s; two nodes side by side, then swapped | 7.5, 4.1 | 0.7, 0.6 |
 | | The whole process | 79.6, 76.3 | 78.6, 75.2 |
 | A scrape visits each copy once, and the policy check only outlines | Millicores of `admin` with a scrape every 15 s; a data node and the node without data, one run of different builds | 3.3, 0.9 | 2.5, 0.7 |
@@ -77,5 +79,6 @@ The idle node without data took 11 millicores, and a data node 43, of which 9 we
 | A new primary verifies each shard, 10 a second | 15-35 millicores, for six minutes with 3,500 shards. Most of it is the S3 client |
 | It lists each collected shard again after 5 to 10 minutes, 50 a second | Not measured. A lower rate would break the ten minutes in which a late write is deleted |
 | `selectShardsToRecheck` decodes a node's primaries every five minutes, and one node lists all directories every ten | Not measured |
+| The controller passes all deleted indices twice a second, for their expiry and for restores | 6 ms each with the 9,600 of a day |
 | A change of a policy or of the role recomputes all retention deadlines, 10,000 per tick | [0.3-0.4 s](frozen-generations.md#what-remains-in-proportion-to-the-history) |
 | A scan passes all outlines while a frozen one matches: during a zone's elections, or while a policy is broken | Included in the first row of the changes |

@@ -13,11 +13,14 @@ import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The indices that one deletion has removed: a plain index, one generation or a whole stream. Their
@@ -40,7 +43,30 @@ public record DeletedSnapshot(List<DetachedIndex> indices) {
 
   /** Returns the snapshots by name. Scans all detached indices. */
   public static Map<String, DeletedSnapshot> listSnapshots(ClusterState state) {
-    return state.detachedIndices().values().stream()
+    return groupIndices(state.detachedIndices().values().stream());
+  }
+
+  /** Returns the snapshots that hold one of the indices {@code uuids}, by name. */
+  public static List<DeletedSnapshot> listSnapshots(ClusterState state, Collection<Long> uuids) {
+    List<DetachedIndex> indices =
+        uuids.stream()
+            .flatMap(uuid -> Stream.ofNullable(state.detachedIndices().get(uuid)))
+            .filter(DetachedIndex::hasDeletion)
+            .toList();
+    Set<String> names =
+        indices.stream().map(DetachedIndex::getSnapshot).collect(Collectors.toSet());
+    // Only the other indices of a deleted stream need a search.
+    Collection<DetachedIndex> candidates =
+        indices.stream().allMatch(index -> index.getIndexCount() == 1)
+            ? indices
+            : state.detachedIndices().values();
+    return List.copyOf(
+        groupIndices(candidates.stream().filter(index -> names.contains(index.getSnapshot())))
+            .values());
+  }
+
+  private static Map<String, DeletedSnapshot> groupIndices(Stream<DetachedIndex> indices) {
+    return indices
         .filter(DetachedIndex::hasDeletion)
         .sorted(Comparator.comparingInt(DetachedIndex::getPosition))
         .collect(
@@ -139,21 +165,25 @@ public record DeletedSnapshot(List<DetachedIndex> indices) {
 
   /** Returns the shards of which {@code nodeName} must store and report the final commit. */
   public static List<ShardPlacement> listDueUploads(ClusterState state, String nodeName) {
+    return listDueUploads(state, state.detachedIndices().values(), nodeName);
+  }
+
+  /** {@code candidates} must include each detached index that {@link #lacksFinalCommit}. */
+  public static List<ShardPlacement> listDueUploads(
+      ClusterState state, Collection<DetachedIndex> candidates, String nodeName) {
     List<ShardPlacement> due = new ArrayList<>();
-    state
-        .detachedIndices()
-        .forEach(
-            (uuid, detached) -> {
-              for (int shard = 0; shard < detached.getShardsCount(); shard++) {
-                ShardPlacement placement = state.shards().get(new ShardId(uuid, shard));
-                if (placement != null
-                    && placement.getPrimary().equals(nodeName)
-                    && !detached.getShards(shard).getIsFinal()
-                    && awaitsUpload(state, uuid)) {
-                  due.add(placement);
-                }
-              }
-            });
+    for (DetachedIndex detached : candidates) {
+      long uuid = detached.getIndex().getUuid();
+      for (int shard = 0; shard < detached.getShardsCount(); shard++) {
+        ShardPlacement placement = state.shards().get(new ShardId(uuid, shard));
+        if (placement != null
+            && placement.getPrimary().equals(nodeName)
+            && !detached.getShards(shard).getIsFinal()
+            && awaitsUpload(state, uuid)) {
+          due.add(placement);
+        }
+      }
+    }
     return due;
   }
 

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.store.ObjectKey;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -85,10 +86,16 @@ public record Restore(List<DetachedIndex> indices) {
 
   /** Returns the share of {@code nodeName}. The live nodes with a store divide the shards. */
   public static List<CopyTask> listTasks(ClusterState state, String nodeName) {
+    return listTasks(state, state.detachedIndices().values(), nodeName);
+  }
+
+  /** {@code candidates} must include each detached index that lacks a final commit. */
+  public static List<CopyTask> listTasks(
+      ClusterState state, Collection<DetachedIndex> candidates, String nodeName) {
     List<String> workers = listWorkers(state);
     int ownRank = workers.indexOf(nodeName);
     List<CopyTask> tasks = new ArrayList<>();
-    for (DetachedIndex target : state.detachedIndices().values()) {
+    for (DetachedIndex target : candidates) {
       for (int shard = 0;
           ownRank >= 0
               && isRunning(target)

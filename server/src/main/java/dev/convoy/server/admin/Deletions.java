@@ -48,7 +48,8 @@ public final class Deletions {
     return CommandBatches.submitAll(metadata, commands)
         .thenCompose(
             _ -> {
-              List<DeletedSnapshot> snapshots = listSnapshots(metadata.getState(), uuids);
+              List<DeletedSnapshot> snapshots =
+                  DeletedSnapshot.listSnapshots(metadata.getState(), uuids);
               return waitForUploads(metadata, request, snapshots)
                   .thenApply(_ -> formatResponse(metadata.getState(), uuids));
             });
@@ -70,18 +71,9 @@ public final class Deletions {
         .handle((_, _) -> true);
   }
 
-  private static List<DeletedSnapshot> listSnapshots(ClusterState state, Set<Long> uuids) {
-    return DeletedSnapshot.listSnapshots(state).values().stream()
-        .filter(
-            snapshot ->
-                snapshot.indices().stream()
-                    .anyMatch(index -> uuids.contains(index.getIndex().getUuid())))
-        .toList();
-  }
-
   private static RestResponse formatResponse(ClusterState state, Set<Long> uuids) {
     ObjectNode response = Json.MAPPER.createObjectNode().put("acknowledged", true);
-    for (DeletedSnapshot snapshot : listSnapshots(state, uuids)) {
+    for (DeletedSnapshot snapshot : DeletedSnapshot.listSnapshots(state, uuids)) {
       DeletedSnapshot.State snapshotState = snapshot.getState(state);
       if (snapshotState != DeletedSnapshot.State.SUCCESS) {
         response

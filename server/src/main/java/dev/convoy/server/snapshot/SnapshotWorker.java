@@ -60,38 +60,36 @@ final class SnapshotWorker implements Closeable {
     this.store = store;
     this.clients = clients;
     thread = executors.createScheduler("snapshots");
+    var unfinished = new UnfinishedIndices();
     var uploads =
         new ShardJobs<ShardPlacement>(
             thread,
             MAX_CONCURRENT_UPLOADS,
-            () ->
-                DeletedSnapshot.listDueUploads(metadata.getState(), nodeName).stream()
-                    .collect(
-                        Collectors.toMap(shard -> ShardId.fromKey(shard.getKey()), shard -> shard)),
+            () -> {
+              ClusterState state = metadata.getState();
+              return DeletedSnapshot.listDueUploads(state, unfinished.listIndices(state), nodeName)
+                  .stream()
+                  .collect(
+                      Collectors.toMap(shard -> ShardId.fromKey(shard.getKey()), shard -> shard));
+            },
             this::storeFinalCommit);
     copies =
         new ShardJobs<Restore.CopyTask>(
             thread,
             MAX_CONCURRENT_COPIES,
-            () ->
-                Restore.listTasks(metadata.getState(), nodeName).stream()
-                    .collect(Collectors.toMap(Restore.CopyTask::shardId, task -> task)),
+            () -> {
+              ClusterState state = metadata.getState();
+              return Restore.listTasks(state, unfinished.listIndices(state), nodeName).stream()
+                  .collect(Collectors.toMap(Restore.CopyTask::shardId, task -> task));
+            },
             this::copyCommit);
     metadata.addListener(
-        (state, delta) -> {
-          if (delta.getDetachedIndicesCount() > 0
-              || (delta.getNodesCount() + delta.getRemovedNodesCount() > 0
-                  && !state.detachedIndices().isEmpty())
-              || delta.getShardsList().stream()
-                  .anyMatch(
-                      shard ->
-                          state.detachedIndices().containsKey(shard.getKey().getIndexUuid()))) {
+        (_, delta) -> {
+          if (unfinished.trackChanges(delta)) {
             uploads.requestPass();
             copies.requestPass();
           }
         });
-    uploads.requestPass();
-    copies.requestPass();
   }
 
   /** Returns one cause for each repository from which this node cannot copy, or null. */
