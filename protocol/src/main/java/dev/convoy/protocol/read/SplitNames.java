@@ -1,6 +1,7 @@
 package dev.convoy.protocol.read;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.IndexInfo;
@@ -14,6 +15,7 @@ import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
 import dev.convoy.protocol.controller.settings.Names;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -31,6 +33,9 @@ public final class SplitNames {
 
   /** The aliases of which a merge has made the stream or index of their name a member. */
   private final List<Split> recoveredMembers = new ArrayList<>();
+
+  /** The aliases of any name with a recovered member. Only writes through an alias miss a part. */
+  private final List<Split> aliasesOfParts = new ArrayList<>();
 
   /** Computes the names once per change of the indices or the resources. Thread-safe. */
   public static final class Cache {
@@ -95,6 +100,7 @@ public final class SplitNames {
         }
       }
     }
+    addAliasesOfParts(state);
   }
 
   /** Returns the description of one split name, or null if there is none. */
@@ -120,9 +126,10 @@ public final class SplitNames {
    * @param isAliasMember whether the client named an alias of {@code target}
    */
   public List<String> listOmittedTargets(String target, boolean isAliasMember) {
-    return Stream.concat(splits.stream(), recoveredMembers.stream())
+    return Stream.of(splits, recoveredMembers, aliasesOfParts)
+        .flatMap(List::stream)
         .filter(split -> split.affectsReads && split.readTargets.contains(target))
-        .filter(split -> split.name.equals(target) != isAliasMember)
+        .filter(split -> isAliasMember || split.name.equals(target))
         .flatMap(split -> split.omittedTargets.stream())
         .filter(omitted -> !omitted.equals(target))
         .distinct()
@@ -135,16 +142,59 @@ public final class SplitNames {
    * @param readNames supplies the streams and plain indices of the read
    */
   public @Nullable String findOmission(Supplier<Set<String>> readNames) {
+    return findOmissionInLookups(() -> List.of(readNames.get()));
+  }
+
+  /**
+   * As {@link #findOmission}, for a read of several independent lookups. A part that one of them
+   * reads does not complete another.
+   *
+   * @param namesOfLookups supplies the streams and plain indices of each lookup
+   */
+  public @Nullable String findOmissionInLookups(Supplier<Collection<Set<String>>> namesOfLookups) {
     if (splits.isEmpty()) {
       return null;
     }
-    Set<String> names = readNames.get();
-    return splits.stream()
-        .filter(split -> split.affectsReads && names.containsAll(split.readTargets))
-        .filter(split -> !names.containsAll(split.omittedTargets))
+    return namesOfLookups.get().stream()
+        .distinct()
+        .flatMap(this::findOmittedSplits)
         .map(Split::describe)
         .findFirst()
         .orElse(null);
+  }
+
+  private Stream<Split> findOmittedSplits(Set<String> names) {
+    return splits.stream()
+        .filter(split -> split.affectsReads && names.containsAll(split.readTargets))
+        .filter(split -> !names.containsAll(split.omittedTargets));
+  }
+
+  /**
+   * A recovered index keeps its aliases, so it holds documents that were written to them, whichever
+   * member takes their writes now. If it takes them itself, the index with its name holds others.
+   */
+  private void addAliasesOfParts(ClusterState state) {
+    Set<String> recoveredTargets =
+        Stream.concat(splits.stream(), recoveredMembers.stream())
+            .filter(Split::affectsReads)
+            .flatMap(split -> split.omittedTargets.stream())
+            .filter(Names::isRecoveredName)
+            .collect(toSet());
+    if (recoveredTargets.isEmpty()) {
+      return;
+    }
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      List<String> members = Aliases.listTargets(alias);
+      for (String member : members) {
+        if (recoveredTargets.contains(member) && !Names.isUsed(state, alias.getName())) {
+          aliasesOfParts.add(new Split(alias.getName(), members, List.of(member), true));
+          String name = Names.getOriginalName(member);
+          if (members.contains(name)) {
+            aliasesOfParts.add(new Split(alias.getName(), List.of(member), List.of(name), true));
+          }
+        }
+      }
+    }
   }
 
   /**

@@ -92,6 +92,51 @@ class SplitNamesTest extends TwoClusterTestCase {
     assertThat(names.listOmittedTargets("orders-2", /* isAliasMember= */ false)).isEmpty();
   }
 
+  @Test
+  void writeThroughAnAliasOfTheNameChecksTheRecoveredIndex() {
+    String recoveredName = mergeIndicesWithOtherShardCounts();
+    addAlias(east, "current", "orders");
+
+    assertThat(listOmittedTargets("orders", /* isAliasMember= */ true))
+        .containsExactly(recoveredName);
+    assertThat(listOmittedTargets(recoveredName, /* isAliasMember= */ true)).isEmpty();
+  }
+
+  @Test
+  void writeThroughAnAliasOfTheRecoveredIndexChecksThePartsAmongItsMembers() {
+    String recoveredName = mergeIndicesWithOtherShardCounts();
+    east.create("successor");
+    List.of("orders", recoveredName, "successor")
+        .forEach(member -> addAlias(east, "current", member));
+
+    assertThat(listOmittedTargets("successor", /* isAliasMember= */ true))
+        .containsExactly(recoveredName);
+    assertThat(listOmittedTargets(recoveredName, /* isAliasMember= */ true))
+        .containsExactly("orders");
+    assertThat(listOmittedTargets("successor", /* isAliasMember= */ false)).isEmpty();
+    assertThat(listOmittedTargets(recoveredName, /* isAliasMember= */ false)).isEmpty();
+
+    east.deleteIndex("orders");
+
+    assertThat(listOmittedTargets("successor", /* isAliasMember= */ true)).isEmpty();
+  }
+
+  @Test
+  void lookupIsIncompleteEvenIfAnotherOneReadsTheRecoveredIndex() {
+    String recoveredName = mergeIndicesWithOtherShardCounts();
+    Set<String> bothParts = Set.of("orders", recoveredName);
+    var names = new SplitNames(east.getState());
+
+    assertThat(names.findOmissionInLookups(() -> List.of(bothParts, Set.of("orders"))))
+        .contains(recoveredName);
+    assertThat(names.findOmissionInLookups(() -> List.of(bothParts, Set.of(recoveredName))))
+        .isNull();
+  }
+
+  private List<String> listOmittedTargets(String target, boolean isAliasMember) {
+    return new SplitNames(east.getState()).listOmittedTargets(target, isAliasMember);
+  }
+
   /** Returns the name that home's index gets. */
   private String mergeIndicesWithOtherShardCounts() {
     east.follow(home, "*");

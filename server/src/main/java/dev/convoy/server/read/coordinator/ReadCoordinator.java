@@ -17,6 +17,7 @@ import dev.convoy.protocol.read.Violation;
 import dev.convoy.server.http.MissingTargetException;
 import dev.convoy.server.metadata.client.CatalogBarrier;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.read.local.GetRead;
 import dev.convoy.server.read.local.NodeRequest;
 import dev.convoy.server.read.local.ReadExecutor;
 import dev.convoy.server.read.local.ReadMetrics;
@@ -29,8 +30,10 @@ import dev.convoy.server.read.local.ShardTarget;
 import dev.convoy.server.rest.IndexLookup;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -92,6 +95,20 @@ public record ReadCoordinator(
       }
       sets.forEach(set -> names.add(set.list().findStream(state)));
       return names;
+    }
+
+    /** Returns {@link #listNames} for each id of a get. Any other read is one lookup. */
+    Collection<Set<String>> listNamesOfLookups(ClusterState state) {
+      if (!(read instanceof GetRead get)) {
+        return List.of(listNames(state));
+      }
+      Map<String, Set<String>> namesById = new HashMap<>();
+      for (GetRead.Key key : get.keys()) {
+        namesById
+            .computeIfAbsent(key.id(), _ -> new HashSet<>())
+            .addAll(new Plan<>(read, List.of(key.shardId())).listNames(state));
+      }
+      return namesById.values();
     }
 
     int countShards() {
@@ -206,7 +223,9 @@ public record ReadCoordinator(
           "a merge moved the write of [min_checkpoint] to [%s], which the target omits"
               .formatted(omittedName));
     }
-    String omission = IndexLookup.getSplitNames(state).findOmission(() -> plan.listNames(state));
+    String omission =
+        IndexLookup.getSplitNames(state)
+            .findOmissionInLookups(() -> plan.listNamesOfLookups(state));
     UnindexedReads.Omission unindexed =
         UnindexedReads.findOmission(
             state, () -> plan.listNames(state), plan.read::mayReadPath, options.minCheckpoint());
