@@ -110,6 +110,8 @@ The [manual](../README.md#manual) describes today's.
 | [fresh-shapes](fresh-shapes.md) | Speed on query shapes that nobody tuned |
 | [column-sketches](column-sketches.md) | Dense filters and top hits on sorted segments |
 | [shedding-reads](shedding-reads.md) | When a node refuses reads, and how they move to less loaded copies |
+| [search-cpu](search-cpu.md) | Where the benchmark's searches spend their CPU time |
+| [first-searches-after-a-seal](first-searches-after-a-seal.md) | Cold code and the compilers |
 | [search-scheduling](search-scheduling.md) | Cheap searches beside expensive ones |
 | [field-resolution](field-resolution.md) | Generations with different mappings |
 | [term-directory](term-directory.md) | Finding the shards that hold a value |

@@ -23,8 +23,23 @@ Not measured with alternating runs:
 
 - **Overload.** With a throttled leader on a busy machine, one run acknowledged 17% fewer events than 0.4.0, and 29% fewer forwarded ones. Twelve later pairs [did not repeat that](inline-turns.md#what-the-fixes-after-040-cost-here), but slow forwarded writes do outlast their [leases](request-leases.md).
 - **Catalog changes.** Each Raft batch takes a second fsync, for the [marker](raft-files.md).
-- **Query shapes,** after the compilation budget.
 - **Snapshots.** An unchanged one of 3,500 shards took 1.8 s instead of 0.7 s, in one run each. A deletion reads its index's objects once, calculated at 10 s per GB.
+
+## Query shapes
+
+The 236 shapes of `benchmarks/queries` ran unsealed and sealed, without result caches, on 0.4.0 and on 588de87c, which has the compilation budget and [three small gains](first-searches-after-a-seal.md). Each data set had a node on four of 32 EPYC cores.
+The builds alternated five times. A case is the median latency of one client in 0.15 to 0.6 s, so single cases are noisy. Answers were not compared.
+
+| Candidate over 0.4.0 | |
+|---|---|
+| Geometric mean of the 472 medians; unsealed, sealed | 0.968; 0.965, 0.970 |
+| By data set | 0.94 to 1.02 |
+| Geometric mean of each pair of runs | 0.97, 0.88, 0.99, 1.00, 0.99 |
+| Cases over 5% slower; over 5% faster | 74; 194 |
+| Cases whose five runs were all 5% slower than all five of 0.4.0 | 0 |
+
+Eleven shapes with ratios up to 1.24 then ran on two nodes that took each request in turn. Sealed, their ratios were 0.95 to 1.05. Unsealed, where the nodes' segments differed, they were 0.95 to 1.10, and 1.20 for `orders: named queries`.
+The candidate on both nodes gave 0.93 to 1.10, the highest for that shape too. So the fixes cost under 5% on average, and **a cost of up to about 10% in a single shape is not resolved.** Nothing was changed.
 
 ## Availability
 

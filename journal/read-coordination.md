@@ -89,7 +89,7 @@ Unless a read has a `preference`, these copies answer it only if no other can:
 
 | Copy | Until |
 |---|---|
-| A new or restarted copy | It has once been less than 1 s stale, or for 30 s |
+| A new or restarted copy, unless it [started with its shard](bugs/fleet-8-new-shard-declines-searches.md) | It has once been less than 1 s stale, or for 30 s |
 | Any copy on a node that has run few searches since its start, once a search covers 100,000 operations that it restored or downloaded | The node has replayed the searches that it passed on 5,000 times in all, or for 10 s |
 
 In a cluster with over 100,000 uploaded operations, a starting node first repeats a sample of other nodes' recent searches. It

@@ -141,6 +141,18 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
   }
 
   @Test
+  void waitingSearchLiftsOnlyTheCompilerUntilTheNextInterval() {
+    names.put(5, "C2 CompilerThre");
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
+
+    priorities.onSearchWait();
+    assertThat(assigned).containsEntry(5, Priority.NORMAL).containsEntry(FLUSHER, Priority.IDLE);
+
+    runIntervals(1, 1, 0);
+    assertThat(assigned).containsEntry(5, Priority.IDLE);
+  }
+
+  @Test
   void threadThatABackgroundThreadStartedLosesItsInheritedNameAndPriority() {
     names.put(5, "shard-flush-0");
     runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
