@@ -285,4 +285,121 @@ The questions, which one machine has left open:
 2. With the work per idle copy removed, do 200 home nodes keep the latency limits through a rollover, sealing and a zone's return?
 3. Does a lower `target_shard_write_rate` shorten the tail, and what breaks first above twice the load?
 
-A trial with 39 home nodes comes first. It has the same 12 primaries at a third of the cost.
+### The trial: 3bf786fd on 39 + 9 + 9 nodes
+
+It had the same 12 primaries of 2 cores, 24 generations and 16,000 searches/s. **The stall at sealing repeated on 67 machines,** so the size of the test network was not its cause. `intervals.py` traced every interval above 200 ms to one of two causes:
+
+| Cause | Worst 5 s p99, ms | What the slowest primary showed |
+|---|---|---|
+| A handover for `CPU_STEAL` | 4,043, and 64,000 events got 429 | Requests [queued for validation](bugs/fleet-7-starved-validation-queues-writes.md) for 1 to 3 s. The two workers were always runnable and got 0.22 cores, as much as the merges |
+| Sealing, 90 s after the rollover | 539 | Write primaries [sealed](sealing-on-backups.md), and sent 21-25 MB/s through a tunnel on their own cores |
+
+The first guess for that queue was a lock held by a thread of idle priority; the scheduler's counters refuted it. In a second run without a handover, the same rollover and sealing stayed under 212 ms.
+Raising the write path's priority by hand on half of the primaries gave them a queue p99 of 8-12 ms, and one 47, against 7-30 on the others.
+
+### Method
+
+252 machines: 200 home nodes of 2 cores and 4 GiB heaps, 18 nodes of 8 cores and 16 GiB heaps in each follower, three dedicated controllers and one MinIO per region, and four drivers of 8 cores.
+Nodes used TLS and an ahead-of-time cache. The history was 168 generations of 200 events in each of 400 streams, and `seal_delay` was 1m. Every phase is one run, on the same machines.
+
+**These machines were quieter than the fifth run's,** so the two runs do not isolate a gain. The host took 1.1% of the median home machine's time, 3.9% at p90, and over 15% on two. A fixed Python loop took 16 to 34 ms, and 23 on the median one.
+Two follower nodes lost 30% and 46%. The idle round trip was 2.6 ms at p50 and 11.5 at p99, from which the limits below are calculated as before.
+
+**No answer was wrong in 47 million searches, and after each phase every region counted the acknowledged events.**
+
+### Five minutes with a rollover and sealing
+
+The second column ran after the fixes of fleet-2 to -5 and -8, on the same history. **It had two sets per group,** which was not intended: a new controller without samples took the rates that the write indices had inherited from the run at four times the load.
+So it differs in the code, in the layout, and in JVMs that were three minutes old. Ranges are over the drivers. No request failed in either.
+
+| | Limit of the hardware | 21b39bf5, 12 sets | 69f59c02, about 24 sets | Requirement | Fifth run |
+|---|---|---|---|---|---|
+| Acknowledgement, p50 / p99, ms | 12 / 38 | 34-41 / 92-98, and 160 on a driver that sent late | 29-30 / 94-101 | p99 100 | 41 / 1,033 on the nodes |
+| Median and worst of its 5 s p99s | | 81-97, 498 | 60-64, 1,167 | Worst 500 | 107-327, 3,100 |
+| Search, p50 / p99, ms | 5 / 19 | 6-8 / 59-61, and 93 on that driver | 8-9 / 55-57 | p99 50 | |
+| Search on the nodes, p99 | | 45 | 45 | | 39 |
+| Staleness, p99, ms | 170 | 1,571-1,583 | 857-900 | 1,000 | |
+| 100 rollovers of each driver, s | | 0.5-0.9 | 1.4-1.6 | 2 | 0.5-0.7 |
+| CPU per event in home, east and west, us | 30 in all | 89 + 93 + 90 = 273 | 114 + 123 + 121 = 359 | 282 | 376 |
+| Bytes per event between zones, between regions, and to and from the stores | | 208, 41, 679 | | | 218, 45, 654 |
+
+The following tables are of the first column.
+
+| Phase | Half of the machines, s | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| From the rollover until a node had done 95% of its sealing, 47 nodes | 134 | 189 | 204 | A follower's node, which seals after the leader. Not traced further |
+| Restart of a zone's 66 nodes, until their copies had started | 34 | 40 | 56 | They fetch the state of 67,200 shards at once, and the last held 5,869 copies |
+
+| Machines, % of their cores | Count | Computing: p50, p90, max | Sending | Disk | Stolen | Idle | Queued |
+|---|---|---|---|---|---|---|---|
+| Home primaries | 12 | 39, 42, 43 | 24 | 3 | 2 | 31 | 57 |
+| Other home nodes, with the backups | 188 | 3, 10, 23 | 7 | 1 | 2 | 88 | 1 |
+| Follower nodes | 36 | 18, 22, 27 | 9 | 0 | 6 | 66 | 3 |
+| Drivers | 4 | 20, 22, 22 | 17 | 0 | 7 | 56 | 4 |
+
+| Stage of a bulk, ms | p50 | p99 |
+|---|---|---|
+| Receive; parse; route; render | 2.5; 0.8; 2.5; 0.9 | 19; 4; 14; 5 |
+| On one primary: queue; validate; commit on a majority, of which fsync | 2.4; 0.5; 3.9, 1.2 | 10; 4; 14, 9 |
+| The round trip to one primary | 12 | 44 |
+| **The slowest of 12 such round trips** | **22** | **72** |
+
+The fleet still mostly **waits** for the slowest of 12 primaries, but no primary stands out: their commit p99s were at most 19 ms. Searches took 105 of the 273 us, the write path at home 43, flushes, merges, sealing and term directories 40,
+replication and indexing on the followers 21, and the control plane 15. The virtual threads at home took 1.7 us, where the fifth run had 29.
+
+Every interval above 200 ms on three drivers:
+
+| Run | Intervals | Worst 5 s p99, ms | The slowest primary |
+|---|---|---|---|
+| 12 sets | 2 | 498 | It had no idle time, and sealed, flushed and uploaded during a major collection of 11.7 s |
+| 24 sets | 4 | 1,167 | It had just taken over from a node with 17 to 23% steal: [fleet-10](bugs/fleet-10-new-primary-queues-writes.md) |
+| 24 sets | 1 | 233 | The rollover. It built time ranges and compiled |
+
+### Faults, at the whole load
+
+| Fault | 21b39bf5 | 69f59c02, about 24 sets | Requirement |
+|---|---|---|---|
+| Power loss in a zone: slowest bulk, s | 4.8, and as much again when the catch-up [split six groups](bugs/fleet-5-catch-up-splits-groups.md) | 3.9. It was over after 10 s | |
+| Its restart 17 s later: slowest bulk, s | 6.5 on [starting coordinators](bugs/fleet-4-starting-node-passes-health-check.md), and 6.1 when a [set scattered](bugs/fleet-3-set-scatters-over-a-dead-zone.md) | 0.8 | 2 |
+| Failed events | About 100 bulks, all at the power loss | 107 bulks, all at the power loss | Only in the fault |
+| Home cut off for 70 s | East acknowledged after 18 s, and had cleared the backlog after 30 s. Its 5 s p99s were then 38-57 ms to acknowledge and 22-38 to search | Not run | 60 |
+| Home back | Reads were complete within 15 s. The switchover to home took 2 s, without load | Not run | |
+
+No search failed.
+
+### More load, on 21b39bf5
+
+| Load | Result |
+|---|---|
+| 600,000 events/s and 50,000 searches/s, reached in 30 s from 18 sets, for 210 s | **209,000 of 135 million events failed,** in the first 35 s at that rate, and bulks took up to 9 s: [fleet-6](bugs/fleet-6-relief-comes-after-saturation.md). Then none failed for 170 s, and most 5 s p99s were 100-180 ms |
+| Its searches | They saturated the followers. The p99 rose from 0.15 to 3.9 s, and 3,400 of 11 million got 429: [fleet-9](bugs/fleet-9-split-generations-saturate-followers.md) |
+| 1,200,000 events/s and 8,000 searches/s, reached in 35 s from 47 sets, for 36 s | Nothing failed up to that rate. Then 13,000 of 64 million events got 429, and bulks took up to 2.4 s. In the last 10 s three drivers had 5 s p99s of 79-132 ms. No node ended |
+
+What breaks first is the change of the layout, and then the followers' CPU. The load was raised no further, because the stores' and followers' disks were two thirds full.
+
+### The target rate
+
+| | 12 sets | About 24 sets | 47 sets |
+|---|---|---|---|
+| Events/s per primary, and its computing in % | 25,000, 39 | 12,500, 23 | 6,400, 18 |
+| Median of the 5 s p99s of acknowledgements, ms | 81-87 | 60-64 | 60-64 |
+| Intervals above 500 ms, all after a handover | 0 of 60 | 3 or 4 of 60 | 2 of 34 |
+| CPU per event at home, us | 89 | 114 | 127 |
+| Searches' threads on the followers, us per event | 105 | 159 | Not comparable |
+| Shards per week, calculated | 67,000 | 134,000 | 263,000 |
+
+The last column had a target of 15,000, but kept the sets of the doubled load and its 350 million events. Drivers that sent late are left out. The columns are single runs that differ in more than the layout.
+
+**The default stays 30,000.** Half of it lowers the typical p99 by a quarter and leaves room for a doubled load, but the p99 of five minutes was the same: with twice the primaries, more of them lose time to their host and hand over.
+It also costs a third more CPU time, and twice the shards, which no run has held. [Sizing](../docs/sizing.md#shards-and-rollover) says when to lower it.
+
+### What stands in the way, worst first
+
+1. **A new primary queues writes for 0.5 to 4 s,** after a handover, a failover or a split: [fleet-10](bugs/fleet-10-new-primary-queues-writes.md). It set all intervals above 500 ms, and the failures at twice the load.
+2. **Search p99 is 55-61 ms at the drivers.** In 180 s of the first column, one node with 45% steal coordinated 53% of the searches above 50 ms, and the median node had 0.02% above it. The drivers send every node an equal share, and no check tells a load balancer to avoid a slow one.
+3. **Searches of large, split generations cost three times as much:** fleet-9. The history of these runs has 200 events per shard, so the CPU figures above are a lower bound for a real week.
+4. **Staleness exceeded 1 s in 9 or 10 of 60 intervals,** by up to 2 s. Several followed a handover of write shards in one of the regions; they were not traced.
+5. **CPU per event is nine times the floor.** The profiles of primaries and followers are flat; see [inline turns](inline-turns.md) and [the first searches after a seal](first-searches-after-a-seal.md).
+
+The trial cost 73 core-hours and the run 812. Starting the machines took 75 of those, and the preload 200. It was interrupted twice and resumed from `--state-file`. Restarting all three regions at once made east the leader,
+and the restart took four minutes in all; start the followers' controllers last. A driver needs 40 s to touch its heap, so phases that share a rate belong in one run.

@@ -11,4 +11,5 @@ Status: open
 - **Repeated:** 3 of 3; the control (`-XX:-AOTAdapterCaching`) passed. `dependency_7_aot_cache_crashes_on_another_cpu.py` needs `CONVOY_QEMU` and a trained cache.
 - **Cause (confirmed by the control):** the cache holds machine code (949 entries), and JDK 25 does not check the processor: https://github.com/adoptium/adoptium-support/issues/1507. `find_aot_cache` names the cache by jars, JDK and options only.
 - **Suggested fix** (not tested): add `-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching` to `bin/jvm.options`, or the processor's flags to the checksum.
+  With those options, a cache from an Intel machine with AVX-512 started 245 nodes of the [sixth run](../where-the-time-goes.md#sixth-run) on EPYC machines, some without AVX-512.
 - **Test.** `system-tests/cases/operator/dependency_7_aot_cache_crashes_on_another_cpu.py`.
