@@ -5,7 +5,14 @@ The leads that became bugs are in [bugs](bugs).
 
 ## May lose data or answer wrongly
 
-Each of these leads now has a file in [bugs](bugs), as fixed or as dismissed.
+The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A model tester of the later fixes and of the work on idle copies had no time for these:
+
+| Lead | State |
+|---|---|
+| A power loss after a checkpoint that reuses the log entries of idle copies | Read |
+| `UnfinishedIndices` across a restart during the upload for an undelete | Read |
+| `startedWithShard` on a follower's empty copy | Read |
+| `_flush` may report success after 20 s while the store hangs; see sequel-4 | Read |
 
 ## Refusals, stalls and reports
 
@@ -27,6 +34,7 @@ Each of these leads now has a file in [bugs](bugs), as fixed or as dismissed.
 | A restore meets the shard limit only after all its copying. At 10,000 snapshots, a policy's retention never runs again | Read |
 | The highlighter's own matching of phrases with a `slop` is outside the search's deadline | Read |
 | A restore may count its generations as unfrozen, so a catalog that fitted might not restore into an equal cluster | Read |
+| Adopting a joiner's restored index with a higher epoch may make the leader resign (`raiseEpochIfDue`) | Read |
 | A hidden index that was an unfollowed copy erases replaced values only on a delete | Read |
 
 ## Gaps in the checks
