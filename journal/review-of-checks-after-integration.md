@@ -51,4 +51,4 @@ and before that shard's merge, so a partial update that reaches the version coul
 Another model compared the upgrade tests with those of 9377aa91, and found none weaker. `ReleasedDataTest` omits the `birth` marker, so no test parses a released one.
 
 The allowance has since been removed. `DocumentChecker.orderWrites` moves a joiner's last versioned write to the join branch of its hidden index, and the model then requires one outcome and its conflict entries.
-`DocumentCheckerTest` has the partial update that the allowance could hide. No second model has read this change.
+`DocumentCheckerTest` has the partial update that the allowance could hide. A second model [accepted this change](review-of-checks-after-the-speed-work.md).
