@@ -4,7 +4,7 @@ A model reviewer that wrote none of these changes compared the existing checks a
 
 ## Not accepted
 
-The inputs of three tests in `SlowNodeDetectorTest` are unchanged, but the detector now ignores steal below 35% on a primary with less than twice the median latency. So they check less.
+The inputs of three tests in `SlowNodeDetectorTest` are unchanged, but the detector now ignores steal below 35% on a primary with less than twice the median latency. So they checked less. The corrections below have since been applied.
 
 | Test | What it lost | Smallest correction |
 |---|---|---|

@@ -22,6 +22,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowNodeDetectorTest {
   private static final int STREAM_COUNT = 24;
@@ -256,15 +258,16 @@ class SlowNodeDetectorTest {
     assertThat(listImpairments()).isEmpty();
   }
 
-  @Test
-  void generalOverloadMovesNothing() {
+  @ParameterizedTest
+  @CsvSource({"150, 300", "350, 600"})
+  void generalOverloadMovesNothing(long minStolenMillis, long maxStolenMillis) {
     var random = new SplittableRandom(1);
     List<ShardPlacement> shards = listWriteShards();
     runRounds(
         1_000,
         (_, load) ->
             load.setStalledMillis(random.nextLong(500, 900))
-                .setStolenMillis(random.nextLong(150, 300))
+                .setStolenMillis(random.nextLong(minStolenMillis, maxStolenMillis))
                 .getWritesBuilder()
                 .setLatencyMicros(random.nextLong(300_000, 2_000_000)));
     assertThat(listWriteShards()).isEqualTo(shards);
@@ -292,7 +295,7 @@ class SlowNodeDetectorTest {
     runRounds(
         10,
         (node, load) ->
-            load.setRunnableMillis(1_400).setStolenMillis(nodes.contains(node) ? 400 : 0));
+            load.setRunnableMillis(1_400).setStolenMillis(nodes.contains(node) ? 500 : 0));
     assertThat(listImpairments()).hasSize(3);
   }
 
@@ -306,7 +309,7 @@ class SlowNodeDetectorTest {
           if (loadedNodes.contains(node)) {
             load.setRunnableMillis(1_400).setStolenMillis(node.equals("home-0") ? 350 : 70);
           } else {
-            load.setRunnableMillis(300).setStolenMillis(90);
+            load.setRunnableMillis(300).setStolenMillis(120);
           }
         });
     assertThat(listImpairments()).isEqualTo(Map.of("home-0", Impairment.CPU_STEAL));
