@@ -147,7 +147,8 @@ public record ReadDispatcher(
         !attempt.stalledNodes.isEmpty() || request.read() instanceof PinRead
             ? LATER_HEDGE_DELAY_NANOS
             : FIRST_HEDGE_DELAY_NANOS;
-    var tracker = new ReadProgress.Tracker(System.nanoTime(), delayNanos);
+    long sentNanos = System.nanoTime();
+    var tracker = new ReadProgress.Tracker(sentNanos, delayNanos);
     CompletableFuture<ReadOutcome<R>> response =
         remoteReader.read(nodeInfo, request, attempt.budget, tracker);
     CompletableFuture<ReadOutcome<R>> outcome = addFailover(attempt, node, request, response);
@@ -155,7 +156,12 @@ public record ReadDispatcher(
         () -> {
           selector.recordOverdueRequest(node, response);
           hedgeRead(
-              attempt.avoidStalledNode(node), request, outcome, System.nanoTime(), delayNanos);
+              attempt.avoidStalledNode(node),
+              request,
+              outcome,
+              sentNanos,
+              System.nanoTime(),
+              delayNanos);
         };
     runWhenStalled(
         tracker,
@@ -190,11 +196,15 @@ public record ReadDispatcher(
   /**
    * Completes {@code outcome} from other copies. They may be too stale until the stalled node has
    * been replaced as their primary, so the hedge repeats while its failures are transient.
+   *
+   * @param sentNanos when {@code request} went to the stalled node. A copy need only be fresh as of
+   *     the client's request, so the permitted staleness grows from then on.
    */
   private <R> void hedgeRead(
       Attempt attempt,
       NodeRequest<R> request,
       CompletableFuture<ReadOutcome<R>> outcome,
+      long sentNanos,
       long startNanos,
       long retryDelayNanos) {
     if (outcome.isDone() || attempt.budget.isCancelled()) {
@@ -206,6 +216,7 @@ public record ReadDispatcher(
                 attempt,
                 request,
                 outcome,
+                sentNanos,
                 startNanos,
                 Math.max(retryDelayNanos, Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS)));
     if (System.nanoTime() - startNanos < LATER_HEDGE_DELAY_NANOS
@@ -215,7 +226,7 @@ public record ReadDispatcher(
     }
     executor.getMetrics().increment(Counter.HEDGES);
     var _ =
-        dispatch(attempt, request)
+        dispatch(attempt, request.addElapsedTime(System.nanoTime() - sentNanos))
             .thenAccept(
                 alternative -> {
                   if (alternative.failures().isEmpty()) {

@@ -29,6 +29,14 @@ public record NodeRequest<R>(
     return new NodeRequest<>(otherRead, targets, sets, requirements, mayBeDeclined);
   }
 
+  /** Returns the same read for sending {@code elapsedNanos} later, with the same promise. */
+  public NodeRequest<R> addElapsedTime(long elapsedNanos) {
+    var laterRequirements =
+        new ReadRequirements(
+            requirements.promise().addElapsedTime(elapsedNanos), requirements.pin());
+    return new NodeRequest<>(read, targets, sets, laterRequirements, mayBeDeclined);
+  }
+
   /** Returns the outcome in which every shard has failed with {@code error}. */
   public ReadOutcome<R> failAllShards(ConvoyException error, Predicate<ShardTarget> isTransient) {
     List<ShardFailure> failures = new ArrayList<>();

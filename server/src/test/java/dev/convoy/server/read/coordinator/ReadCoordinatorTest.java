@@ -110,6 +110,28 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   }
 
   @Test
+  void hedgeAcceptsALaggingCopyOnceItIsFreshAsOfTheRequest() throws IOException {
+    try (var _ = cluster.replaceWithSilentNode("b")) {
+      cluster.listCopies(1).forEach(copy -> copy.stalenessNanos = TimeUnit.SECONDS.toNanos(1));
+
+      CompletableFuture<Response> response = startSearch("timeout=10m&max_staleness=0");
+
+      Awaitility.await().atMost(Duration.ofMinutes(1)).until(response::isDone);
+      assertThat(response.join().listHitIds()).containsExactly("first");
+    }
+  }
+
+  @Test
+  void hedgeRefusesACopyThatIsOlderThanTheRequest() throws IOException {
+    try (var _ = cluster.replaceWithSilentNode("b")) {
+      long beforeRequestNanos = System.nanoTime();
+      cluster.listCopies(1).forEach(copy -> copy.freshAtNanos = beforeRequestNanos);
+
+      assertThat(searchStream("timeout=2s&max_staleness=0").status()).isIn(503, 504);
+    }
+  }
+
+  @Test
   void waitsForCopiesThatAreAsStaleAsAnElectionMakesThem() {
     cluster.listCopies(1).forEach(copy -> copy.stalenessNanos = TimeUnit.SECONDS.toNanos(4));
     CompletableFuture<Response> response = startSearch("max_staleness=2s");
