@@ -72,6 +72,20 @@ The [loss under overload](cost-of-the-fixes-after-0.4.0.md) did not repeat. The 
 These runs are too noisy to exclude a loss of a tenth. Counting shows what the leases do. No direct write expired. Of the forwarded events, 14 to 47% expired once in the first 20 s of the overload, and 1 to 17% later.
 An expiry costs a second transmission and a second wait in the queue, but no validation. With one node, the p99 of forwarded bulks was 4.5 to 14 s, against 4.5 to 6.1.
 
+## The main job on one machine
+
+`bin/convoy bench --steady-state --streams 100 --rate 100000 --generations 0 --warmup-seconds 36 --seconds 25 --search-seconds 2` ran alternately on an otherwise idle virtual machine of 32 EPYC cores.
+e79622fd has the changes above, the fixes after 0.4.0 and other speed-ups. The first run of 9377aa91 was cut off at a limit of 260 s, after waiting 403 s for the host's CPUs. No other run had a failed request or a wrong answer.
+
+| Runs in order | 9377aa91 | e79622fd |
+|---|---|---|
+| `steady_cpu_us_per_event` | None, 215, 208 | 212, 197, 214 |
+| During the load | None, 152, 151 | 150, 135, 153 |
+| p99 acknowledgement, ms | None, 51, 48 | 48, 42, 60 |
+| Wait for the host's CPUs, s | 403, 59, 5 | 27, 22, 90 |
+
+The medians are equal, so these runs show neither a cost nor a gain.
+
 ## What failed
 
 | Attempt | Result |
