@@ -74,9 +74,12 @@ Coordinators' backoff is at most a quarter of the time that they have waited, an
 Each row's runs alternated. The pause of 30 s shows no gain on a node with spare time. On the starved node, the p99 of the second 5 s was 1,843 and 551 ms without it, and 132 and 204 with it. It stays for that case, which is the fleet's.
 It ends when the node takes no writes, does not apply to a search or an explicit request, and cannot recur within 30 s. Erasure and sealing therefore start at most 40 s later.
 
+With all changes up to 6a55afc2, including the new thread priorities, the slowest bulk took 229, 187 and 301 ms. Release 0.4.0 took 815, 923 and 469 ms in the alternating runs, which had no frozen generations and no failed event.
+So this setup does not reproduce the 3.5 s, which followed a kill; a kill at 15,000 events/s gave 2.1 s before the changes, and was not repeated after them.
+
 The warm-up costs a backup 3.3 s of CPU time and about 2.3 s of compilation once, at idle priority but for C1, and is complete about 30 s after its first events. It reads through the view of id lookups, because a snapshot would count as a search and build the omitted columns.
 
-One of 24 handovers had another fault. 1.5 s after it, the new primary's JVM stood still for 1.3 s, and lost its role. Every thread that woke used user time without progress, with no collection, safepoint or steal.
+One of the first 24 handovers had another fault. 1.5 s after it, the new primary's JVM stood still for 1.3 s, and lost its role. Every thread that woke used user time without progress, with no collection, safepoint or steal.
 A spin on a lock of a preempted idle thread would look like that, and so would page faults of the host. It was not profiled, and ten profiled runs afterwards did not repeat it.
 
 What remains is a pause of about 130 ms for the controller's commit and the election, and the backlog of that pause on the primary's cold code outside the warm-up. No method has a tenth of it.
