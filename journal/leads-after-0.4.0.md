@@ -12,6 +12,7 @@ The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A mo
 | A power loss after a checkpoint that reuses the log entries of idle copies | Read |
 | `UnfinishedIndices` across a restart during the upload for an undelete | Read |
 | `startedWithShard` on a follower's empty copy | Read |
+| If two leaders point one alias at indices of different names, a delete through it gets 404 for the other index's documents | Read |
 | `_flush` may report success after 20 s while the store hangs; see sequel-4 | Read |
 
 ## Refusals, stalls and reports
@@ -27,6 +28,8 @@ The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A mo
 | `GET /_snapshot/REPOSITORY/*` sorts by the wall clock, so its order is wrong after a clock jump | Seen |
 | `q=n:*` gets 503 while any other field has unindexed values | Seen |
 | A key that has an alias but not its member gets 503 instead of 403 while the leader runs 0.4.0 | Seen |
+| In one of 24 [cold handovers](cold-primaries.md), the new primary's JVM stood still for 1.3 s without a collection or a safepoint | Seen |
+| After a node's return, a lightly loaded set hands over to it at once, and bulks took 1.0 s | Seen |
 | A follower that takes no records keeps its lease while its feed is open, and may block erasure beyond the lease period | Read |
 | Nothing renews a lease if the upstream changes while a follower's backups download. A pin that arrives after its release stays until it expires | Read |
 | A scroll over a stream gets 404 once retention deletes any of its generations | Read |
