@@ -52,6 +52,15 @@ The node changes drain and undrain the controller. The newer build also has the 
 | From the kill to the restart | 778, 367, 435 | 28, 40, 31 |
 | From the restart on | 1,349, 1,405, 385 | 29, 46, 44 |
 
+A later series ran the same for 45 s, while 12 other cores ran `--handover --warmup-seconds 50 --seconds 30 --fault-after 5` without a history. No answer was wrong, and only two handovers of 9377aa91 failed events, 39 and 2.
+In the last run of 56b22384, the machine's cores waited 63 s in sum for their host.
+
+| Slowest bulk, ms | 9377aa91 | 56b22384 |
+|---|---|---|
+| From the kill to the restart | 1,689, 1,048, 1,047 | 31, 32, 126 |
+| From the restart on | 2,603, 1,040, 1,037 | 32, 42, 33 |
+| At a [cold handover](cold-primaries.md) | 4,358, 1,805, 3,035 | 343, 340, 515 |
+
 ## What failed, or was not built
 
 - **Combining queued deltas,** and ordering the written copies first within one. A delta now costs time for its own entries alone, and the controller sends the written shards' elections first. Deferring a placement would also delay the promise that seeing a term makes.
