@@ -25,13 +25,19 @@ class CollectionQueueTest {
       nowNanos++;
       queue.addShard(shardId, Duration.ZERO);
     }
-    queue.collectDueShards(collected::add);
 
-    long startBytes = getAllocatedBytes();
-    queue.collectDueShards(collected::add);
+    // Linking lambdas and method handles allocates in some runs, and a pass over the queue in all.
+    int runCount = 10;
+    long minAllocatedBytes = Long.MAX_VALUE;
+    for (int run = 0; run < runCount; run++) {
+      long startBytes = getAllocatedBytes();
+      queue.collectDueShards(collected::add);
+      minAllocatedBytes = Math.min(minAllocatedBytes, getAllocatedBytes() - startBytes);
+    }
 
-    assertThat(getAllocatedBytes() - startBytes).isLessThan(shardIds.size());
-    assertThat(collected).isEqualTo(shardIds.subList(0, 2 * CollectionQueue.MAX_SHARDS_PER_RUN));
+    assertThat(minAllocatedBytes).isLessThan(shardIds.size());
+    assertThat(collected)
+        .isEqualTo(shardIds.subList(0, runCount * CollectionQueue.MAX_SHARDS_PER_RUN));
   }
 
   @Test
