@@ -283,3 +283,16 @@ at the same time on separate cores, three times, with 0.2 s of timed requests pe
 
 Convoy was tuned on these shapes. A later version scored 4.0, 3.4 and 3.0 on 28 [new ones](fresh-shapes.md), in one run. It can be 2 to 4 times slower than OpenSearch
 at ranking by frequent words in sealed generations, and at unselective ranges and sparse sort keys in sorted ones.
+
+## The main job of 0.4.0
+
+`bin/convoy bench --streams 400 --rate 150000` ran three times in a row from the release archive, on 32 EPYC cores. No request failed.
+
+| | Measured | Limit |
+|---|---|---|
+| p99 acknowledgement, ms | 42-53 | 100 |
+| p99 search, ms | 15-24 | 50 |
+| p99 until searchable, ms | 260-290 | 1,000 |
+| CPU per event under load, and with the flush and the seal of these small generations, us | 121-130, 205-214 | |
+| Bytes per event between zones, and between regions | 196-200, 40 | |
+| Disk per event and copy, before and after the seal, B | 109, 69 | |
