@@ -1,23 +1,23 @@
 # search-13: a client that repeats a scroll's first id after a lost response gets the third page
 
-Status: open
+Status: fixed
 
-**This is a limit of the design.** A retry and a program with a constant id send the same two requests. The third page has a `Warning` header if the first id asked for it (`PinnedPagingTest.onlyThePageThatMayFollowALostOneHasAWarning`).
+- **Found by** the fix of [search-7](search-7-scroll-retry-skips-page.md), of which this is the remainder. Kind: wrong answer.
+- **How it showed.** The response with the second page was lost after the node had stored the position, and the client repeated its request. It got the third page with 200,
+  and a 404 only for its next request. If the third page was empty or short, the export ended without the second.
+- **Cause.** A program that sends the first id for every page sends the same two requests, and expects the third page. OpenSearch and every release up to 0.4.0 served that program.
+- **Fix.** `ScrollPosition.rewindTo` refuses a first id that has already returned the second page, with a 404 that names both remedies. It does so at every feature level.
+- **Cost.** A program with a constant id fails on its third page, without any fault. The changelog has the upgrade step. A lost second page ends the scroll.
+- **The listed clients** all send the id of the latest response:
 
-**Found by:** the fix of search-7, of which this is the remainder.
+  | Client | Where it replaces the id |
+  |---|---|
+  | OpenSearch 2.5.0 and Elasticsearch 9.3.0 for Python | `scan` in `helpers/actions.py`, after each page |
+  | OpenSearch 3.10.0 and Elasticsearch 9.5.1 for Node.js | `scrollSearch` in the helpers, before each page |
+  | elasticdump 6.131.1 | `lastScrollId` in `__es__/_helpers.js`, after each page |
+  | Spring Data Elasticsearch 6.2.0 | `ScrollState.updateScrollId` in the iterator of `StreamQueries`, read as bytecode. The reactive template uses a point in time |
 
-**How it shows:** the response with the second page is lost after the node has stored the position, and the client repeats its request. It gets the
-third page with 200, and a 404 for its next request. A client that sends no further request, because that page is empty or short, misses the
-second page unless it compares its count with `hits.total`.
-
-**Cause:** a program that sends the first id for every page sends the same two requests, and expects the third page. That works with OpenSearch and
-worked with every release. The node receives nothing that tells the two clients apart, so no answer is right for both.
-
-**Rejected:** refusing a repeated first id in `ScrollPosition.rewindTo` closes this case, but fails every such program on its third page, without
-any fault. Telling the clients apart by their connection fails behind a proxy, and for programs that open a connection per request.
-
-**Script:** `system-tests/cases/search/search_13_lost_second_page_of_a_scroll.py`.
-`PinnedPagingTest.scrollEndsOnceItIsKnownThatTheSecondPageWasLost` shows the 404.
-
-**Review:** a model reviewer agrees, by reading `ScrollService`. Both clients send the id of the first response twice, whatever its format. A 404 in place of a short or
-empty third page would close the silent case, but fail every scroll of that length by a program with a constant id. Only giving up those programs is a fix.
+  The Java clients take the id from their caller, and the shippers do not read. Neither group's source was opened for this.
+- **Rejected.** Answering with the second page again gives a program with a constant id that page forever. A `Warning` header on the third page, as in 0.4.0, is read by few programs.
+  Telling the clients apart by their connection fails behind a proxy.
+- **Tests.** `PinnedPagingTest.repeatedFirstIdIsRefusedAndMovesNothing`, and `system-tests/cases/search/search_13_lost_second_page_of_a_scroll.py`.

@@ -17,7 +17,7 @@ applied. It does not advance once its client has disconnected. A client that rep
 missed a page, and gets a 404.
 
 **The same mistake elsewhere:** A response that is lost after the update, when the coordinator dies or the client times out, is
-covered in the same way. One case has no fix: see search-13. The Node.js clients' helper and elasticdump send the latest id.
+covered in the same way. The first id now gets a 404 when it is repeated: see search-13. The Node.js clients' helper and elasticdump send the latest id.
 
 **Rejected:** Repeating the page for the first id too would give programs with a constant id the second page forever. Refusing its
 repetition would fail them without any fault.

@@ -25,11 +25,6 @@ public record RestResponse(
     this(status, contentType, buffer, length, Map.of());
   }
 
-  /** {@code text} must have no quotes or backslashes. */
-  public RestResponse withWarning(String text) {
-    return withHeader("Warning", "299 Convoy \"" + text + "\"");
-  }
-
   /** Proxies refuse a response whose headers exceed their buffer, which is often 4 KiB. */
   private static final int MAX_CHECKPOINT_LENGTH = 2048;
 

@@ -11,16 +11,17 @@ import org.jspecify.annotations.Nullable;
  * A client's stored position in a scroll. The id in each response has the number of its page, so
  * the repetition of a request can be told from the next request.
  *
- * <p>Some clients send the first id for every page, which OpenSearch allows. A repeated first id
- * therefore advances. If that client then sends a later id, it has missed a page.
+ * <p>The first id cannot be repeated. A client that lost the response expects the second page, and
+ * one that sends the first id for every page, which OpenSearch allows, expects the third.
  *
  * @param pageCount the number of pages read
  * @param previousCursor the hit that the last page follows
- * @param repeatsFirstId whether the first id has been sent for a page after the second
+ * @param repeatsFirstId whether a node of 0.4.0 or 0.3.0 has answered a repeated first id, and so
+ *     may have skipped a page
  */
 record ScrollPosition(
     Scroll scroll, long pageCount, @Nullable Hit previousCursor, boolean repeatsFirstId) {
-  /** The page number of the first id, and of every id of an unnumbered scroll. */
+  /** The page number of the first id. */
   static final long FIRST_PAGE = 1;
 
   static ScrollPosition readFrom(ByteReader input) {
@@ -44,11 +45,10 @@ record ScrollPosition(
 
   /** Returns the position from which to answer the id of page {@code pageNumber}, or throws. */
   ScrollPosition rewindTo(long pageNumber) {
-
-    if (repeatsFirstId && pageNumber != FIRST_PAGE) {
+    if (repeatsFirstId) {
       throw createLostPageError();
     }
-    if (repeatsFirstId || pageNumber == pageCount) {
+    if (pageNumber == pageCount) {
       return this;
     }
     if (pageNumber != pageCount - 1) {
@@ -56,14 +56,17 @@ record ScrollPosition(
           "[scroll_id] is that of page [%d], but the scroll is at page [%d]; send the latest one"
               .formatted(pageNumber, pageCount));
     }
-    return pageNumber == FIRST_PAGE
-        ? new ScrollPosition(scroll, pageCount, previousCursor, true)
-        : new ScrollPosition(scroll.moveTo(previousCursor), pageNumber, null, false);
+    if (pageNumber == FIRST_PAGE) {
+      throw new ConvoyException(
+          ErrorCode.SEARCH_CONTEXT_MISSING,
+          "the first [scroll_id] has already returned the second page; send the [_scroll_id] of the latest response, or start a new scroll if that response was lost");
+    }
+    return new ScrollPosition(scroll.moveTo(previousCursor), pageNumber, null, false);
   }
 
   /** Returns the position after one more page, which ends at {@code next}. */
   ScrollPosition advance(Scroll next) {
-    return new ScrollPosition(next, pageCount + 1, scroll.nextPage().cursor(), repeatsFirstId);
+    return new ScrollPosition(next, pageCount + 1, scroll.nextPage().cursor(), false);
   }
 
   static ConvoyException createLostPageError() {

@@ -44,8 +44,6 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ScrollService {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_BODY_BYTES = 128 << 10;
-  private static final String REPEATED_ID_WARNING =
-      "the first [scroll_id] was sent twice, so this is the third page; if the request was a retry, start a new scroll";
 
   private final SearchService searches;
   private final PointInTimeService pointsInTime;
@@ -170,13 +168,7 @@ public final class ScrollService {
                   .pointInTime()
                   .checkAccess(searches.coordinator().metadata().getState(), request);
               ScrollPosition position = stored.rewindTo(id.pageNumber);
-
-              return readPage(target, id, position.scroll(), false, position::advance)
-                  .thenApply(
-                      page ->
-                          position.repeatsFirstId() && !stored.repeatsFirstId()
-                              ? new Page(page.response.withWarning(REPEATED_ID_WARNING), page.next)
-                              : page);
+              return readPage(target, id, position.scroll(), false, position::advance);
             })
         .thenCompose(page -> storePosition(request, id, keepAlive, page));
   }
@@ -222,7 +214,10 @@ public final class ScrollService {
                 }));
   }
 
-  /** The first id always advances, so a request with it must not be retried once it may have. */
+  /**
+   * A request with the first id must not be retried once it may have advanced, because a node of
+   * 0.4.0 or 0.3.0 would answer that retry with the third page.
+   */
   private CompletableFuture<RestResponse> storePosition(
       RestRequest request, ScrollId id, Duration keepAlive, Page page) {
     if (request.context().isCancelled()) {

@@ -73,30 +73,12 @@ final class PinnedPagingTest extends ReadClusterTestCase {
   }
 
   @Test
-  void clientThatAlwaysSendsTheFirstIdReadsEveryPage() {
+  void repeatedFirstIdIsRefusedAndMovesNothing() {
     Response first = startScroll();
-    for (String id : IDS.subList(1, IDS.size())) {
-      assertThat(readNextPage(first).listHitIds()).containsExactly(id);
-    }
-    assertThat(readNextPage(first).listHitIds()).isEmpty();
-  }
+    Response second = readNextPage(first);
 
-  @Test
-  void scrollEndsOnceItIsKnownThatTheSecondPageWasLost() {
-    Response first = startScroll();
-    var _ = readNextPage(first);
-
-    assertThat(readNextPage(readNextPage(first)).formatError())
-        .isEqualTo("404 search_context_missing_exception");
-  }
-
-  @Test
-  void onlyThePageThatMayFollowALostOneHasAWarning() {
-    Response first = startScroll();
-
-    assertThat(readNextPage(first).headers()).isEmpty();
-    assertThat(readNextPage(first).headers().get("Warning")).contains("this is the third page");
-    assertThat(readNextPage(first).headers()).isEmpty();
+    assertThat(readNextPage(first).formatError()).isEqualTo("404 search_context_missing_exception");
+    assertThat(readNextPage(second).listHitIds()).containsExactly("d2");
   }
 
   @Test

@@ -110,12 +110,13 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
     }
     cluster.getCopy("a", 1).index.flush();
     Response page = cluster.sendRequest("a", "POST /events/_search?scroll=1h&size=4", body);
-    String next = "/_search/scroll?scroll_id=" + page.body().get("_scroll_id").asString();
+    String next = "";
     List<String> ids = new ArrayList<>();
     for (int i = 0; !page.listHitIds().isEmpty(); i++) {
       ids.addAll(page.listHitIds());
       assertThat(page.body().at("/hits/total/value").asInt()).isEqualTo(expected.size());
       cluster.indexDocument(2, "late" + i, i, DATA_NODES);
+      next = "/_search/scroll?scroll_id=" + page.body().get("_scroll_id").asString();
       page = cluster.sendRequest(DATA_NODES.get(i % 3), "GET " + next, "");
     }
     assertThat(ids).containsExactlyInAnyOrderElementsOf(expected);
