@@ -3,7 +3,8 @@ groups:
   - name: convoy
     rules:
       - alert: ConvoyNoWritableCluster
-        expr: max(convoy_cluster_writable) == 0
+        # A node without a majority of its controllers, or of the regions, refuses API keys.
+        expr: max(convoy_cluster_writable) == 0 or absent(convoy_cluster_writable)
         for: 1m
         labels: {severity: critical}
         annotations: {summary: No cluster takes writes. See GET /_failover.}
@@ -18,7 +19,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} serves no metrics. If its region is down, see GET /_regions."}
       - alert: ConvoySnapshotOld
-        expr: min(convoy_snapshot_age_seconds) > 26 * 3600
+        # Only a cluster with snapshots has an age, so the rule remembers it while that cluster is dark.
+        expr: >
+          time() - max(max_over_time(
+          (timestamp(convoy_snapshot_age_seconds) - (convoy_snapshot_age_seconds >= 0))[14d:5m])) > 26 * 3600
         labels: {severity: warning}
         annotations: {summary: No cluster has taken a snapshot for 26 hours. See GET /_slm/policy.}
       - alert: ConvoyCopyLagging

@@ -1,6 +1,6 @@
 # dependency-4: `https_proxy` is ignored
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the libraries' behaviour.
 - **Kind:** broken promise. The store is unreachable, or its traffic bypasses the proxy. **Takes:** plain use.
@@ -10,6 +10,7 @@ Status: open
 - **Repeated:** 2 of 2; the control passed.
 - **Cause (read):** the SDK's `ProxyEnvironmentVariableConfigProvider` selects the variable by the scheme of its proxy configuration, which defaults to `http`, not by the endpoint.
   `S3ObjectStore` sets no proxy configuration. https://github.com/aws/aws-sdk-java-v2/issues/3868 reports the same for the system properties.
-- **Suggested fix** (not tested): select the variable by the endpoint's scheme and pass an explicit `ProxyConfiguration`, or document `http_proxy` alone.
 - **Same mistake:** the STS client of `S3Credentials.WebIdentity`. By reading, a `no_proxy` entry becomes a regular expression, so `.example.com` and CIDR ranges do not mean what they mean to curl.
+- **Fix.** `EnvironmentProxy` selects the variable by the scheme of the endpoint, for the S3 and STS clients. It also matches `no_proxy` by domain, because a host that curl reaches directly would otherwise have moved behind the proxy with this fix. `EnvironmentProxyTest` has that rule.
+- **Rejected.** `ProxyConfiguration.scheme("https")`, which also speaks TLS to the proxy.
 - **Test.** `system-tests/cases/objects/dependency_4_https_proxy_is_ignored.py`.

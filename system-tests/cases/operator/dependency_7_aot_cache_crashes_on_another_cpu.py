@@ -5,7 +5,6 @@ Promise: the cache is optional, and needs renewal only after an upgrade of Convo
 Steps: run `CONVOY_JAVA_OPTS=-Xmx1g bin/train-jvm` beforehand, on an x86-64 host with AVX. The script starts a node of that installation under
 qemu-x86_64 (CONVOY_QEMU) as the processor CONVOY_QEMU_CPU (Westmere), and sends some writes and searches.
 Expected: the node serves them, with or without the cache.
-Actual: the cache holds machine code of the training host, which JDK 25 runs unchecked.
 --control adds -XX:-AOTAdapterCaching.
 """
 import contextlib

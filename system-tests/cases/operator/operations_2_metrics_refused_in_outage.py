@@ -1,7 +1,7 @@
 """Promise: with /metrics scraped as docs/operations.md says, the rules of docs/alerts.yml report a cluster that takes no writes.
 
 Steps: three controllers with authentication. Create a key with `read` for Prometheus. Kill two nodes, and scrape the third.
-Expected: the scrape has `convoy_cluster_writable 0`, or the rule ConvoyNoWritableCluster also fires for an absent series.
+Expected: with these scrapes as its input, ConvoyNoWritableCluster fires after the kills and not before.
 --control scrapes with the admin secret.
 """
 from __future__ import annotations
@@ -12,6 +12,7 @@ import re
 import subprocess
 import time
 
+from _alerts import is_firing
 from _operations import IS_CONTROL, Deployment, run_case
 
 from common import LAUNCHER, send_request, wait_until
@@ -51,10 +52,10 @@ def run_steps(deployment: Deployment) -> tuple[bool, str]:
     for _ in range(4):
         scrapes.append(scrape_writable(port, headers))
         time.sleep(2)
-    rules = (pathlib.Path(__file__).resolve().parents[3] / "docs/alerts.yml").read_text()
-    covers_absence = "absent(" in rules.split("alert: ConvoyNoWritableCluster")[1].split("- alert:")[0]
-    return (not covers_absence and any(value != 0 for _, value in scrapes),
-            f"(status, convoy_cluster_writable) of the survivor: {scrapes}; the rule covers an absent series: {covers_absence}")
+    values = " ".join("stale" if value is None else str(value) for _, value in scrapes)
+    series = {'convoy_cluster_writable{cluster="home"}': "1 1 1 1 " + values}
+    firing = [is_firing("ConvoyNoWritableCluster", series, minute) for minute in (3, 7)]
+    return firing != [False, True], f"(status, convoy_cluster_writable) of the survivor: {scrapes}; firing before and after: {firing}"
 
 
 run_case(run_steps)

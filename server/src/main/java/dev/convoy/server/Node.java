@@ -42,6 +42,7 @@ import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.security.SecurityModule;
 import dev.convoy.server.shard.DataNode;
 import dev.convoy.server.shard.DiskIdentity;
+import dev.convoy.server.snapshot.RepositoryClients;
 import dev.convoy.server.snapshot.SnapshotModule;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.OnlyControllerCheck;
@@ -156,9 +157,10 @@ public final class Node implements Closeable {
     store.registerMonitors(monitor);
     metadata.attachShards(shards);
 
+    RepositoryClients repositories = addComponent(new RepositoryClients(config));
     var sources =
         new NodeStatisticsService.Sources(
-            () -> listTraffic(transport, store),
+            () -> listTraffic(transport, store, repositories),
             () -> listRecoveries(store),
             addComponent(
                 new DiskMonitor(config, metadata, shards.getDiskSpace(), executors, monitor)),
@@ -196,17 +198,17 @@ public final class Node implements Closeable {
     new MaintenanceEndpoints(metadata).registerRoutes(router);
     new RepairEndpoint(metadata).registerRoutes(router);
     admin.registerRoutes(router);
-    SnapshotModule snapshots =
-        addComponent(
-            new SnapshotModule(
-                config,
-                metadata,
-                shards,
-                store.getCommitStore(),
-                admin.createPrimaryClient(),
-                executors,
-                monitor));
-    admin.registerSnapshotRoutes(router, snapshots.getClients());
+    addComponent(
+        new SnapshotModule(
+            config,
+            repositories,
+            metadata,
+            shards,
+            store.getCommitStore(),
+            admin.createPrimaryClient(),
+            executors,
+            monitor));
+    admin.registerSnapshotRoutes(router, repositories);
     var lifecycle =
         addComponent(new LifecycleModule(config, transport, metadata, monitor, executors));
     new ControllerEndpoints(metadata, metadata.getControllerAdministration())
@@ -347,7 +349,8 @@ public final class Node implements Closeable {
     return commitStore == null ? List.of() : commitStore.listRecoveries();
   }
 
-  private static List<LinkTraffic> listTraffic(NettyTransport transport, StoreModule store) {
+  private static List<LinkTraffic> listTraffic(
+      NettyTransport transport, StoreModule store, RepositoryClients repositories) {
     List<LinkTraffic> links = new ArrayList<>();
     for (TrafficCounters.Total total : transport.getTraffic().listTotals()) {
       String purpose = total.purpose().name().toLowerCase(Locale.ROOT);
@@ -359,6 +362,10 @@ public final class Node implements Closeable {
     for (StoreModule.StoreTraffic total : store.listTraffic()) {
       links.add(createLink(total.cluster(), "", "upload", total.sentBytes()));
       links.add(createLink(total.cluster(), "", "download", total.receivedBytes()));
+    }
+    for (StoreModule.StoreTraffic total : repositories.listTraffic()) {
+      links.add(createLink(total.cluster(), "", "repository_upload", total.sentBytes()));
+      links.add(createLink(total.cluster(), "", "repository_download", total.receivedBytes()));
     }
     return links;
   }

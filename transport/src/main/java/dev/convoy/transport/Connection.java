@@ -50,7 +50,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private @Nullable Channel channel;
   private @Nullable Future<?> timer;
-  private @Nullable Peer peer;
+  private volatile @Nullable Peer peer;
   private boolean compressionEnabled;
   private boolean closed;
 

@@ -174,6 +174,21 @@ public final class NettyTransport implements Transport, Closeable {
   }
 
   @Override
+  public @Nullable String findConnectedCluster(String address) {
+    if (address.equals(localPeer.address())) {
+      return localPeer.cluster();
+    }
+    for (Action.Purpose purpose : Action.Purpose.values()) {
+      OutboundConnection connection = connections.get(new ConnectionKey(address, purpose, null));
+      Peer peer = connection == null ? null : connection.getPeer();
+      if (peer != null) {
+        return peer.cluster();
+      }
+    }
+    return null;
+  }
+
+  @Override
   public void scheduleMetadataTask(Duration delay, Runnable task) {
     try {
       var _ = metadataEventLoop.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);

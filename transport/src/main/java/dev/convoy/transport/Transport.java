@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compressed, checksummed and counted messages between nodes, addressed as {@code host:port}.
@@ -24,6 +25,23 @@ public interface Transport {
    */
   CompletableFuture<byte[]> request(
       String address, Action action, byte[] payload, Duration timeout);
+
+  /** As {@link #request}, but fails if the node at {@code seed} is not of {@code cluster}. */
+  default CompletableFuture<byte[]> requestFromCluster(
+      String cluster, String seed, Action action, byte[] payload, Duration timeout) {
+    return request(seed, action, payload, timeout)
+        .thenApply(
+            response -> {
+              if (!cluster.equals(findConnectedCluster(seed))) {
+                throw new TransportException(
+                    "[%s] is no node of cluster [%s]".formatted(seed, cluster), true);
+              }
+              return response;
+            });
+  }
+
+  /** Returns the cluster of the node at {@code address}, or null if no connection to it is open. */
+  @Nullable String findConnectedCluster(String address);
 
   /**
    * Runs {@code task} on the I/O thread of {@link Action.Purpose#METADATA}, so that its messages

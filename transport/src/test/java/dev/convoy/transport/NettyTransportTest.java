@@ -163,6 +163,23 @@ class NettyTransportTest {
   }
 
   @Test
+  void requestFromAClusterFailsIfANodeOfAnotherOneAnswers() {
+    server.registerRequestHandler(
+        Action.FOLLOWER_LAG, (_, payload) -> CompletableFuture.completedFuture(payload));
+    String cluster = server.getLocalPeer().cluster();
+    assertThat(client.findConnectedCluster(address)).isNull();
+
+    assertThat(
+            client
+                .requestFromCluster(cluster, address, Action.FOLLOWER_LAG, PAYLOAD, TIMEOUT)
+                .join())
+        .isEqualTo(PAYLOAD);
+    assertThat(client.findConnectedCluster(address)).isEqualTo(cluster);
+    assertTransportFailure(
+        client.requestFromCluster("west", address, Action.FOLLOWER_LAG, PAYLOAD, TIMEOUT), true);
+  }
+
+  @Test
   void reportsDisconnectsAndReconnectsAfterRestart() throws IOException {
     Queue<String> disconnected = new ConcurrentLinkedQueue<>();
     client.addDisconnectListener(disconnected::add);

@@ -83,7 +83,7 @@ public final class FollowerLags {
             ClusterSettings.getRemoteSeeds(cluster).entrySet().stream()
                 .map(
                     remote ->
-                        askSeeds(remote.getValue(), payload)
+                        askSeeds(remote.getKey(), remote.getValue(), payload)
                             .thenApply(lag -> Map.entry(remote.getKey(), lag)))
                 .toList())
         .thenApply(
@@ -117,7 +117,8 @@ public final class FollowerLags {
                     .toByteArray());
   }
 
-  private CompletableFuture<FollowerLag> askSeeds(List<String> seeds, byte[] payload) {
+  private CompletableFuture<FollowerLag> askSeeds(
+      String cluster, List<String> seeds, byte[] payload) {
     CompletableFuture<FollowerLag> result =
         CompletableFuture.completedFuture(FollowerLag.getDefaultInstance());
     for (String seed : seeds.subList(0, Math.min(seeds.size(), MAX_SEED_ATTEMPTS))) {
@@ -127,7 +128,8 @@ public final class FollowerLags {
                   previous.hasMillis()
                       ? CompletableFuture.completedFuture(previous)
                       : transport
-                          .request(seed, Action.FOLLOWER_LAG, payload, SEED_TIMEOUT)
+                          .requestFromCluster(
+                              cluster, seed, Action.FOLLOWER_LAG, payload, SEED_TIMEOUT)
                           .thenApply(answer -> NodeClient.parse(FollowerLag.parser(), answer))
                           .exceptionally(_ -> previous));
     }

@@ -34,7 +34,7 @@ record RegionOverviews(Transport transport, MetadataService metadata) {
     Map<String, CompletableFuture<Overview>> overviews = new TreeMap<>();
     overviews.put(cluster.getName(), summarizeLocalRegion());
     ClusterSettings.getRemoteSeeds(cluster)
-        .forEach((name, seeds) -> overviews.put(name, fetchRemoteRegion(seeds)));
+        .forEach((name, seeds) -> overviews.put(name, fetchRemoteRegion(name, seeds)));
     return CompletableFuture.allOf(overviews.values().toArray(CompletableFuture<?>[]::new))
         .thenApply(
             _ -> {
@@ -67,7 +67,11 @@ record RegionOverviews(Transport transport, MetadataService metadata) {
       if (node.getAlive()) {
         total =
             total.thenCombine(
-                requestOverview(node.getTransportAddress(), Action.NODE_OVERVIEW, NODE_TIMEOUT),
+                requestOverview(
+                    state.cluster().getName(),
+                    node.getTransportAddress(),
+                    Action.NODE_OVERVIEW,
+                    NODE_TIMEOUT),
                 RegionOverviews::addNode);
       }
     }
@@ -75,7 +79,7 @@ record RegionOverviews(Transport transport, MetadataService metadata) {
   }
 
   /** A seed that reaches no majority of its region may itself be what is cut off. */
-  private CompletableFuture<Overview> fetchRemoteRegion(List<String> seeds) {
+  private CompletableFuture<Overview> fetchRemoteRegion(String cluster, List<String> seeds) {
     CompletableFuture<Overview> result = CompletableFuture.completedFuture(NO_RESPONSE);
     for (String seed : seeds.subList(0, Math.min(seeds.size(), MAX_SEED_ATTEMPTS))) {
       result =
@@ -83,7 +87,7 @@ record RegionOverviews(Transport transport, MetadataService metadata) {
               overview ->
                   2 * overview.getRespondingNodeCount() > overview.getNodeCount()
                       ? CompletableFuture.completedFuture(overview)
-                      : requestOverview(seed, Action.REGION_OVERVIEW, SEED_TIMEOUT)
+                      : requestOverview(cluster, seed, Action.REGION_OVERVIEW, SEED_TIMEOUT)
                           .thenApply(
                               other ->
                                   other.getRespondingNodeCount() < overview.getRespondingNodeCount()
@@ -95,9 +99,9 @@ record RegionOverviews(Transport transport, MetadataService metadata) {
   }
 
   private CompletableFuture<Overview> requestOverview(
-      String address, Action action, Duration timeout) {
+      String cluster, String address, Action action, Duration timeout) {
     return transport
-        .request(address, action, new byte[0], timeout)
+        .requestFromCluster(cluster, address, action, new byte[0], timeout)
         .thenApply(RegionOverviews::parseOverview)
         .exceptionally(_ -> NO_RESPONSE);
   }

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +68,7 @@ final class ClockMonitor {
     this.metadata = metadata;
     this.monitor = monitor;
     monitor.addGauge("convoy.clock.offset.seconds", this::getNodeOffsetSeconds);
+    monitor.addHealthCheck("remote_seeds", this::findWrongSeed);
     // The series of the own cluster lets a dashboard find the metric before any remote exists.
     clustersWithGauge.add(config.clusterName());
     monitor.addGauge(
@@ -97,6 +99,7 @@ final class ClockMonitor {
       NodeInfo node = state.nodes().get(name);
       if (node != null) {
         readClock(
+            config.clusterName(),
             node.getTransportAddress(),
             ClockTimes::getNodeMillis,
             reading -> readingsByController.put(name, reading));
@@ -118,18 +121,36 @@ final class ClockMonitor {
     }
     logOffsetChange("cluster [" + name + "]", getRemoteOffsetSeconds(name));
     readClock(
+        name,
         seeds.get(Math.floorMod(pollCount, seeds.size())),
         ClockTimes::getClusterMillis,
         reading -> readingsByCluster.put(name, reading));
   }
 
+  /** The polls keep each controller connected to every seed, so its cluster is known here. */
+  private @Nullable String findWrongSeed() {
+    for (var remote : ClusterSettings.getRemoteSeeds(metadata.getState().cluster()).entrySet()) {
+      for (String seed : remote.getValue()) {
+        String actual = transport.findConnectedCluster(seed);
+        if (actual != null && !actual.equals(remote.getKey())) {
+          return "[cluster.remote.%s.seeds] has [%s], which is a node of cluster [%s]"
+              .formatted(remote.getKey(), seed, actual);
+        }
+      }
+    }
+    return null;
+  }
+
   /** A failed request yields no reading, and the previous one expires. */
   private void readClock(
-      String address, ToLongFunction<ClockTimes> selectMillis, Consumer<Reading> consumer) {
+      String cluster,
+      String address,
+      ToLongFunction<ClockTimes> selectMillis,
+      Consumer<Reading> consumer) {
     long sentAtNanos = System.nanoTime();
     var _ =
         transport
-            .request(address, Action.CLOCK_READ, new byte[0], REQUEST_TIMEOUT)
+            .requestFromCluster(cluster, address, Action.CLOCK_READ, new byte[0], REQUEST_TIMEOUT)
             .thenAccept(
                 response -> {
                   try {

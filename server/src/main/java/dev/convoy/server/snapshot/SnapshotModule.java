@@ -16,19 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's background work for undelete, snapshots and restores, and its monitors. */
 public final class SnapshotModule implements Closeable {
-  private final RepositoryClients clients;
   private final List<Closeable> components = new ArrayList<>();
 
   /** Without {@code store}, the node takes no snapshot into a repository, and restores none. */
   public SnapshotModule(
       NodeConfig config,
+      RepositoryClients clients,
       MetadataService metadata,
       ShardService shards,
       @Nullable CommitStore store,
       PrimaryClient primaries,
       NodeExecutors executors,
       MonitorRegistry monitor) {
-    clients = new RepositoryClients(config);
     metadata.addListener(
         (state, delta) -> {
           if (delta.getRemovedRepositoriesCount() > 0) {
@@ -48,7 +47,6 @@ public final class SnapshotModule implements Closeable {
       components.add(worker);
       monitor.addHealthCheck(Repositories.HEALTH_CHECK, worker::findRestoreProblem);
     }
-    components.add(clients);
     monitor.addHealthCheck(
         Repositories.HEALTH_CHECK,
         () ->
@@ -62,10 +60,6 @@ public final class SnapshotModule implements Closeable {
                 .mapToDouble(millis -> millis / 1e3)
                 .findAny()
                 .orElse(Double.NaN));
-  }
-
-  public RepositoryClients getClients() {
-    return clients;
   }
 
   @Override

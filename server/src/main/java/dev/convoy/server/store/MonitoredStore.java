@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -26,6 +27,12 @@ final class MonitoredStore implements ObjectStore {
   /** Every failed request that still matters is repeated within this time. */
   private static final long PROBLEM_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  /** The S3 client's own timeouts and retries take minutes. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The store answers an upload only at its end, which is assumed to come at 100 kB/s. */
+  private static final long UPLOAD_NANOS_PER_BYTE = 10_000;
+
   private static final int FAILURES_BEFORE_BACKOFF = 8;
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -42,25 +49,40 @@ final class MonitoredStore implements ObjectStore {
   /** The consecutive failures of one operation. */
   private record FailureRun(long firstNanos, long lastNanos, int count, String lastMessage) {}
 
+  /** Compared by identity. */
+  private static final class RunningRequest {
+    final Operation operation;
+    final long sentAtNanos;
+
+    RunningRequest(Operation operation, long sentAtNanos) {
+      this.operation = operation;
+      this.sentAtNanos = sentAtNanos;
+    }
+  }
+
   private final String cluster;
   private final ObjectStore store;
   private final LongSupplier nanoClock;
+  private final LongSupplier lastReceiptNanos;
   private final Map<Operation, FailureRun> failureRuns = new ConcurrentHashMap<>();
-  private final Map<Operation, Integer> runningCounts = new ConcurrentHashMap<>();
+  private final Set<RunningRequest> runningRequests = ConcurrentHashMap.newKeySet();
   private final LongAdder failureCount = new LongAdder();
   private volatile boolean hasAnswered;
 
-  MonitoredStore(String cluster, ObjectStore store, LongSupplier nanoClock) {
+  /** {@code lastReceiptNanos} is the time of the last bytes from the store. */
+  MonitoredStore(
+      String cluster, ObjectStore store, LongSupplier nanoClock, LongSupplier lastReceiptNanos) {
     this.cluster = cluster;
     this.store = store;
     this.nanoClock = nanoClock;
+    this.lastReceiptNanos = lastReceiptNanos;
   }
 
   long getFailureCount() {
     return failureCount.sum();
   }
 
-  /** Describes an operation that keeps failing, or returns null. */
+  /** Describes an operation that keeps failing or a store that is silent, or returns null. */
   @Nullable String findProblem() {
     for (Operation operation : Operation.values()) {
       FailureRun run = findFailureRun(operation);
@@ -69,7 +91,12 @@ final class MonitoredStore implements ObjectStore {
             .formatted(cluster, run.lastMessage);
       }
     }
-    return null;
+    long minNanos = nanoClock.getAsLong() - MAX_SILENCE_NANOS;
+    return lastReceiptNanos.getAsLong() - minNanos <= 0
+            && runningRequests.stream().anyMatch(request -> request.sentAtNanos - minNanos <= 0)
+        ? "the object store of cluster [%s], or the source of its credentials, has answered no request for %d s"
+            .formatted(cluster, TimeUnit.NANOSECONDS.toSeconds(MAX_SILENCE_NANOS))
+        : null;
   }
 
   /**
@@ -86,6 +113,7 @@ final class MonitoredStore implements ObjectStore {
     checkBackoff(Operation.PUT);
     sendRequest(
         Operation.PUT,
+        content.length,
         () -> {
           store.putObject(key, content);
           return key;
@@ -137,16 +165,22 @@ final class MonitoredStore implements ObjectStore {
   private @Nullable FailureRun findFailureRun(Operation operation) {
     FailureRun run = failureRuns.get(operation);
     return run != null
-            && (runningCounts.containsKey(operation)
+            && (runningRequests.stream().anyMatch(request -> request.operation == operation)
                 || nanoClock.getAsLong() - run.lastNanos < PROBLEM_EXPIRY_NANOS)
         ? run
         : null;
   }
 
   private <T> T sendRequest(Operation operation, IOSupplier<T> request) throws IOException {
+    return sendRequest(operation, 0, request);
+  }
+
+  private <T> T sendRequest(Operation operation, int bodyBytes, IOSupplier<T> request)
+      throws IOException {
     long startNanos = nanoClock.getAsLong();
     failureRuns.compute(operation, (_, _) -> findFailureRun(operation));
-    runningCounts.merge(operation, 1, Integer::sum);
+    var running = new RunningRequest(operation, startNanos + bodyBytes * UPLOAD_NANOS_PER_BYTE);
+    runningRequests.add(running);
     try {
       T result = request.get();
       hasAnswered = true;
@@ -158,7 +192,7 @@ final class MonitoredStore implements ObjectStore {
       }
       throw failure;
     } finally {
-      runningCounts.computeIfPresent(operation, (_, count) -> count == 1 ? null : count - 1);
+      runningRequests.remove(running);
     }
   }
 

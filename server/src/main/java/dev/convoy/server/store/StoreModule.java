@@ -33,7 +33,12 @@ import org.slf4j.LoggerFactory;
 public final class StoreModule implements Closeable {
   /** This node's running totals for the store of one cluster. */
   public record StoreTraffic(
-      String cluster, long sentBytes, long receivedBytes, long requestCount) {}
+      String cluster, long sentBytes, long receivedBytes, long requestCount) {
+    public static StoreTraffic read(String cluster, S3TrafficCounter traffic) {
+      return new StoreTraffic(
+          cluster, traffic.getSentBytes(), traffic.getReceivedBytes(), traffic.getRequestCount());
+    }
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreModule.class);
 
@@ -64,10 +69,19 @@ public final class StoreModule implements Closeable {
       stores.put(config.clusterName(), localStore);
       stores.forEach(
           (cluster, store) ->
-              clients.put(cluster, createClient(store, !cluster.equals(config.clusterName()))));
+              clients.put(
+                  cluster,
+                  createClient(
+                      store, !cluster.equals(config.clusterName()), new S3TrafficCounter())));
       clients.forEach(
           (cluster, client) ->
-              monitoredStores.put(cluster, new MonitoredStore(cluster, client, System::nanoTime)));
+              monitoredStores.put(
+                  cluster,
+                  new MonitoredStore(
+                      cluster,
+                      client,
+                      System::nanoTime,
+                      client.getTraffic()::getLastReceiptNanos)));
       var downloadSpace =
           new DownloadSpace(
               2 * DiskWatermarks.measure(config).minFreeBytes(),
@@ -97,17 +111,23 @@ public final class StoreModule implements Closeable {
   }
 
   public static S3ObjectStore createClient(ObjectStoreConfig store) {
-    return createClient(store, /* isRemote= */ false);
+    return createClient(store, new S3TrafficCounter());
   }
 
-  private static S3ObjectStore createClient(ObjectStoreConfig store, boolean isRemote) {
+  public static S3ObjectStore createClient(ObjectStoreConfig store, S3TrafficCounter traffic) {
+    return createClient(store, /* isRemote= */ false, traffic);
+  }
+
+  private static S3ObjectStore createClient(
+      ObjectStoreConfig store, boolean isRemote, S3TrafficCounter traffic) {
     return new S3ObjectStore(
         URI.create(store.endpoint()),
         store.region(),
         store.bucket(),
         store.credentials(),
         store.pathStyle(),
-        isRemote);
+        isRemote,
+        traffic);
   }
 
   public @Nullable CommitStore getCommitStore() {
@@ -160,15 +180,7 @@ public final class StoreModule implements Closeable {
 
   public List<StoreTraffic> listTraffic() {
     return clients.entrySet().stream()
-        .map(
-            client -> {
-              S3TrafficCounter traffic = client.getValue().getTraffic();
-              return new StoreTraffic(
-                  client.getKey(),
-                  traffic.getSentBytes(),
-                  traffic.getReceivedBytes(),
-                  traffic.getRequestCount());
-            })
+        .map(client -> StoreTraffic.read(client.getKey(), client.getValue().getTraffic()))
         .toList();
   }
 

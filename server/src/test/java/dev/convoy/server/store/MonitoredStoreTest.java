@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MonitoredStoreTest {
   private final InMemoryObjectStore backend = new InMemoryObjectStore();
   private long nowNanos;
-  private final MonitoredStore store = new MonitoredStore("home", backend, () -> nowNanos);
+  private long lastReceiptNanos;
+  private final MonitoredStore store =
+      new MonitoredStore("home", backend, () -> nowNanos, () -> lastReceiptNanos);
 
   @Test
   void persistentFailureIsAProblemAndLimitsRequestsUntilTheSameOperationSucceeds()
@@ -36,6 +40,26 @@ class MonitoredStoreTest {
     nowNanos += Duration.ofSeconds(20).toNanos();
     assertThat(store.findProblem()).isNull();
     failPuts(1);
+    assertThat(store.findProblem()).isNull();
+  }
+
+  @Test
+  void unansweredRequestIsAProblemOnlyWhileTheStoreSendsNothing() throws IOException {
+    List<Boolean> hasProblem = new ArrayList<>();
+    backend.beforePut =
+        () -> {
+          // The upload of 1 MB may take the first 10 s.
+          for (int seconds : new int[] {19, 2}) {
+            nowNanos += Duration.ofSeconds(seconds).toNanos();
+            hasProblem.add(store.findProblem() != null);
+          }
+          lastReceiptNanos = nowNanos;
+          hasProblem.add(store.findProblem() != null);
+        };
+    store.putObject("key", new byte[1_000_000]);
+    nowNanos += Duration.ofHours(1).toNanos();
+
+    assertThat(hasProblem).containsExactly(false, true, false);
     assertThat(store.findProblem()).isNull();
   }
 

@@ -53,7 +53,7 @@ class StoreMaintenanceTest {
             "node",
             region.control,
             commitStore,
-            new MonitoredStore("home", region.store, () -> nowNanos),
+            new MonitoredStore("home", region.store, () -> nowNanos, () -> nowNanos),
             () -> ownsPrefix,
             new BootMarker(metadata, region.store),
             new LeaderMarker(metadata, region.store),

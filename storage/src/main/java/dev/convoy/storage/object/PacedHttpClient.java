@@ -3,13 +3,13 @@ package dev.convoy.storage.object;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.util.function.IntConsumer;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.utils.AttributeMap;
 
 /**
@@ -21,10 +21,11 @@ record PacedHttpClient(SdkHttpClient delegate, IntConsumer pacer) implements Sdk
   static final int PART_BYTES = 128 << 10;
 
   /** The S3 client closes an HTTP client that it has built, and gives it the service's defaults. */
-  record Factory(IntConsumer pacer) implements SdkHttpClient.Builder<Factory> {
+  record Factory(URI endpoint, IntConsumer pacer) implements SdkHttpClient.Builder<Factory> {
     @Override
     public SdkHttpClient buildWithDefaults(AttributeMap defaults) {
-      return new PacedHttpClient(Apache5HttpClient.builder().buildWithDefaults(defaults), pacer);
+      return new PacedHttpClient(
+          EnvironmentProxy.createClientBuilder(endpoint).buildWithDefaults(defaults), pacer);
     }
   }
 

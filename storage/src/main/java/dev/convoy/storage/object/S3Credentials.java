@@ -99,6 +99,7 @@ public sealed interface S3Credentials {
       return StsWebIdentityTokenFileCredentialsProvider.builder()
           .stsClient(
               StsClient.builder()
+                  .httpClientBuilder(EnvironmentProxy.createClientBuilder(endpoint))
                   .endpointOverride(endpoint)
                   .region(Region.of(region))
                   .credentialsProvider(AnonymousCredentialsProvider.create())

@@ -21,7 +21,12 @@ public final class S3TrafficCounter implements ExecutionInterceptor {
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder receivedBytes = new LongAdder();
 
-  S3TrafficCounter() {}
+  private volatile long lastReceiptNanos = System.nanoTime();
+
+  /** Returns the {@link System#nanoTime} at which the last bytes of a response arrived. */
+  public long getLastReceiptNanos() {
+    return lastReceiptNanos;
+  }
 
   public long getRequestCount() {
     return requestCount.sum();
@@ -39,6 +44,7 @@ public final class S3TrafficCounter implements ExecutionInterceptor {
   public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
     SdkHttpRequest request = context.httpRequest();
     requestCount.increment();
+    lastReceiptNanos = System.nanoTime();
     sentBytes.add(request.getUri().toString().length());
     sentBytes.add(request.firstMatchingHeader("Content-Length").map(Long::parseLong).orElse(0L));
     countHeaders(request, sentBytes);
@@ -81,6 +87,7 @@ public final class S3TrafficCounter implements ExecutionInterceptor {
     public int read(byte[] buffer, int offset, int length) throws IOException {
       int count = in.read(buffer, offset, length);
       receivedBytes.add(Math.max(count, 0));
+      lastReceiptNanos = System.nanoTime();
       return count;
     }
   }

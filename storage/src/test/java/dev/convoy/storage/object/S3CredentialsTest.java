@@ -203,7 +203,8 @@ class S3CredentialsTest {
         "bucket",
         credentials,
         /* isPathStyle= */ true,
-        /* readsInParts= */ false);
+        /* readsInParts= */ false,
+        new S3TrafficCounter());
   }
 
   private void assertSignedBy(S3ObjectStore store, String accessKey, String sessionToken)

@@ -276,6 +276,7 @@ class S3ObjectStoreTest {
         "bucket",
         new S3Credentials.Keys("access", "secret", ""),
         /* isPathStyle= */ true,
-        readsInParts);
+        readsInParts,
+        new S3TrafficCounter());
   }
 }

@@ -79,11 +79,7 @@ public final class Upgrades {
     if (nowNanos - startNanos < ANNOUNCEMENT_TIMEOUT_NANOS) {
       blockers.add("the first catalog requests of followers");
     }
-    for (NodeInfo node : state.nodes().values()) {
-      if (getSupportedLevel(node) < level) {
-        blockers.add("node [" + node.getName() + "]");
-      }
-    }
+    blockers.addAll(listBlockingNodes(state, level));
     Set<String> clusters = new TreeSet<>(state.cluster().getFailover().getGroupList());
     clusters.addAll(listAwaitedMembers(state.cluster()));
     Set<String> leaseHolders = new TreeSet<>();
@@ -109,6 +105,14 @@ public final class Upgrades {
     leaseHolders.forEach(
         uuid -> blockers.add("the retention leases of cluster UUID [" + uuid + "]"));
     return blockers;
+  }
+
+  /** Returns the blockers that every node can see in its own state. */
+  public static List<String> listBlockingNodes(ClusterState state, int level) {
+    return state.nodes().values().stream()
+        .filter(node -> getSupportedLevel(node) < level)
+        .map(node -> "node [" + node.getName() + "]")
+        .toList();
   }
 
   /** Checks this cluster's nodes again, because one may have registered since the decision. */

@@ -17,6 +17,7 @@ import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.ControllerAdministration;
 import dev.convoy.server.metadata.ControllerAdministration.ControllerReport;
 import dev.convoy.server.metadata.client.MetadataService;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -107,8 +108,11 @@ public final class ControllerEndpoints {
             .put("feature_level", FeatureLevel.getActiveNumber(state.cluster()));
     ObjectNode levels = response.putObject("supported_feature_levels");
     state.nodes().forEach((name, node) -> levels.put(name, Upgrades.getSupportedLevel(node)));
-    ArrayNode blockers = response.putArray("waiting_for");
-    findLeader(reports).ifPresent(leader -> leader.getUpgradeBlockersList().forEach(blockers::add));
+    // A Raft leader on an older release knows of no higher level, and so waits for nothing.
+    Set<String> blockers =
+        new LinkedHashSet<>(Upgrades.listBlockingNodes(state, FeatureLevel.LATEST.getNumber()));
+    findLeader(reports).ifPresent(leader -> blockers.addAll(leader.getUpgradeBlockersList()));
+    blockers.forEach(response.putArray("waiting_for")::add);
     Upgrades.listLegacyIndices(state).forEach(response.putArray("indices_before_level_3")::add);
     return RestResponse.ofJson(response);
   }
