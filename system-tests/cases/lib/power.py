@@ -204,7 +204,8 @@ def create_disk(directory: str, kind: str) -> LoopDisk | TrackedDisk:
 
 
 class Node:
-    def __init__(self, parent: str, number: int, disk: LoopDisk | PlainDisk | TrackedDisk, library: str) -> None:
+    def __init__(self, parent: str, number: int, disk: LoopDisk | PlainDisk | TrackedDisk, library: str, launcher: str = LAUNCHER) -> None:
+        self.launcher = launcher
         self.name, self.port, self.disk = f"node-{number}", BASE_PORT + 20 + number, disk
         self.directory, self.data_directory = f"{parent}/{self.name}", disk.root + "/data"
         self.environment = {"LD_PRELOAD": library, "POWER_ROOT": disk.root, **disk.environment}
@@ -214,7 +215,7 @@ class Node:
     def start(self) -> None:
         options = os.environ["CONVOY_NODE_JAVA_OPTS"].replace("-Xmx", "-XX:MaxHeapSize=") + " -XX:ActiveProcessorCount=4 -XX:+UseG1GC"
         with open(self.directory + "/output.log", "ab") as log:
-            self.process = subprocess.Popen([LAUNCHER, "node", "--config", self.directory + "/node.yaml"], cwd=self.directory, stdout=log,
+            self.process = subprocess.Popen([self.launcher, "node", "--config", self.directory + "/node.yaml"], cwd=self.directory, stdout=log,
                                             stderr=log, env={**os.environ, **self.environment, "CONVOY_JAVA_OPTS": options})
 
     def is_running(self) -> bool:
@@ -289,7 +290,8 @@ def start_store(directory: str) -> Cluster:
 
 @contextlib.contextmanager
 def start_nodes(node_count: int, disk_factory: Callable[[str], LoopDisk | PlainDisk | TrackedDisk], has_store: bool = False,
-                environment: dict[str, str] | None = None, configuration: str = "", controller_count: int = 0) -> Iterator[list[Node]]:
+                environment: dict[str, str] | None = None, configuration: str = "", controller_count: int = 0,
+                launcher: str = LAUNCHER) -> Iterator[list[Node]]:
     """Yields a green cluster. By default its first three nodes are controllers, or the first one if there are fewer."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     directory = tempfile.mkdtemp(prefix="convoy-power-", dir=os.environ.get("CLUSTER_PARENT"))
@@ -303,7 +305,7 @@ def start_nodes(node_count: int, disk_factory: Callable[[str], LoopDisk | PlainD
         controllers = [{"name": f"node-{number}", "address": f"127.0.0.1:{BASE_PORT + 40 + number}"} for number in range(controller_count or (3 if node_count >= 3 else 1))]
         for number in range(node_count):
             os.makedirs(f"{directory}/node-{number}")
-            node = Node(directory, number, disk_factory(f"{directory}/node-{number}"), directory + "/power.so")
+            node = Node(directory, number, disk_factory(f"{directory}/node-{number}"), directory + "/power.so", launcher)
             node.environment.update(environment or {})
             nodes.append(node)
             with open(node.directory + "/node.yaml", "w") as file:
