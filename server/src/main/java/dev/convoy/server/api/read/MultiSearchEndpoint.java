@@ -7,6 +7,8 @@ import dev.convoy.model.Json;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
+import dev.convoy.server.metadata.client.CatalogBarrier;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.read.coordinator.NumericIds;
 import dev.convoy.server.read.coordinator.ReadOptions;
 import dev.convoy.server.read.coordinator.ReadRoutes;
@@ -30,7 +32,8 @@ import tools.jackson.databind.node.ObjectNode;
  * {@code _msearch}: pairs of a header line and a search line. Each search fails alone, but the
  * whole request is refused once its responses do not fit the heap.
  */
-record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
+record MultiSearchEndpoint(
+    SearchEndpoints endpoints, ReadExecutor executor, MetadataService metadata) {
   private static final int MAX_CONCURRENT_SEARCHES = 8;
   private static final Set<String> PARAMETERS =
       Route.addParameters(
@@ -39,7 +42,11 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
 
   private static final Set<String> HEADER_KEYS = Route.addParameters(PARAMETERS, "index");
 
-  private record Item(Map<String, String> parameters, ObjectNode body) {}
+  private record Item(Map<String, String> parameters, ObjectNode body) {
+    RestRequest deriveRequest(RestRequest request) {
+      return ReadRoutes.deriveRequest(request, parameters, request.receivedNanos());
+    }
+  }
 
   void registerRoutes(ReadRoutes routes) {
     routes.add(
@@ -52,6 +59,19 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
   private CompletableFuture<RestResponse> handle(RestRequest request) {
     request.context().reserveJsonTree(request.body());
     List<Item> items = parseItems(request.body());
+    if (metadata.hasCatalogLease()
+        || items.stream()
+            .allMatch(
+                item ->
+                    CatalogBarrier.acceptsLastState(
+                        metadata.getState(), item.deriveRequest(request).parameters()))) {
+      return runItems(request, items);
+    }
+    return CatalogBarrier.waitForLeaseBeforeRead(metadata, request.executor())
+        .thenComposeAsync(_ -> runItems(request, items), executor);
+  }
+
+  private CompletableFuture<RestResponse> runItems(RestRequest request, List<Item> items) {
     int concurrency =
         Math.clamp(
             request.getInt("max_concurrent_searches", MAX_CONCURRENT_SEARCHES),
@@ -91,8 +111,7 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
 
   private CompletableFuture<RestResponse> runItem(
       RestRequest request, Item item, SearchBudget budget) {
-    RestRequest itemRequest =
-        ReadRoutes.deriveRequest(request, item.parameters, request.receivedNanos());
+    RestRequest itemRequest = item.deriveRequest(request);
     budget.checkDeadline();
     return CompletableFuture.completedFuture(item)
         .thenCompose(

@@ -141,7 +141,8 @@ public final class SearchModule implements Closeable {
     searchEndpoints.registerRoutes(routes);
     scrolls.registerRoutes(routes);
     pointsInTime.registerRoutes(routes);
-    new MultiSearchEndpoint(searchEndpoints, executor).registerRoutes(routes);
+    new MultiSearchEndpoint(searchEndpoints, executor, coordinator.metadata())
+        .registerRoutes(routes);
     new GetEndpoints(coordinator).registerRoutes(routes);
     new FieldCapabilitiesEndpoint(coordinator.metadata()).registerRoutes(routes);
   }

@@ -1,13 +1,17 @@
 package dev.convoy.server.metadata.client;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.catalog.Revocations;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.replication.CopyStatus;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -54,8 +58,21 @@ public final class CatalogBarrier {
     return poll(metadata::hasCatalogLease, TIMEOUT, executor, CatalogBarrier::createLeaseError);
   }
 
+  /**
+   * Returns whether a read with {@code parameters} needs no lease: it promises no freshness, and
+   * its answer can be marked {@code incomplete}.
+   */
+  public static boolean acceptsLastState(ClusterState state, Map<String, String> parameters) {
+    return List.of("", "true").contains(parameters.getOrDefault("allow_incomplete", "false"))
+        && !parameters.containsKey("max_staleness")
+        && !parameters.containsKey("min_checkpoint")
+        && state.version() != 0
+        && ClusterSettings.findDefaultMaxStaleness(state.cluster()) == null;
+  }
+
   /** As {@link #waitForLease}, but fails once an election has had its time. */
-  static CompletableFuture<?> waitForLeaseBeforeRead(MetadataService metadata, Executor executor) {
+  public static CompletableFuture<?> waitForLeaseBeforeRead(
+      MetadataService metadata, Executor executor) {
     return poll(
         () -> metadata.hasCatalogLease() || failIfControllersAreLost(metadata),
         TIMEOUT,

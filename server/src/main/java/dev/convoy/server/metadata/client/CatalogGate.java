@@ -1,11 +1,9 @@
 package dev.convoy.server.metadata.client;
 
-import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Quantities;
 import dev.convoy.protocol.controller.leadership.Leadership;
-import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RequestGate;
 import dev.convoy.server.http.RestRequest;
@@ -14,7 +12,6 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -95,7 +92,7 @@ public record CatalogGate(
     }
     if (metadata.hasCatalogLease()
         || route.privilege() == Privilege.PUBLIC
-        || ((isDiagnostic(route) || acceptsLastState(match))
+        || ((isDiagnostic(route) || mayRunWithoutLease(match))
             && !usesCatalogKey(authorizationHeader))) {
       return CompletableFuture.completedFuture(true);
     }
@@ -104,19 +101,18 @@ public record CatalogGate(
         : CatalogBarrier.waitForLease(metadata, ioThread);
   }
 
-  /**
-   * Returns whether a read promises no freshness, and its answer can be marked {@code incomplete}.
-   */
-  private boolean acceptsLastState(Router.Match match) {
-    ClusterState state = metadata.getState();
-    Map<String, String> parameters = match.parameters();
-    return match.route().privilege() == Privilege.READ
-        && match.route().parameters().contains("allow_incomplete")
-        && "true".equals(parameters.get("allow_incomplete"))
-        && !parameters.containsKey("max_staleness")
-        && !parameters.containsKey("min_checkpoint")
-        && state.version() != 0
-        && ClusterSettings.findDefaultMaxStaleness(state.cluster()) == null;
+  private boolean mayRunWithoutLease(Router.Match match) {
+    Route route = match.route();
+    return route.privilege() == Privilege.READ
+        && (checksLeaseItself(route)
+            || (route.parameters().contains("allow_incomplete")
+                && CatalogBarrier.acceptsLastState(metadata.getState(), match.parameters())));
+  }
+
+  /** The options of these reads are in their body, or in the stored scroll. */
+  private static boolean checksLeaseItself(Route route) {
+    return route.pattern().endsWith("/_msearch")
+        || (route.pattern().startsWith("/_search/scroll") && !route.method().equals("DELETE"));
   }
 
   /**

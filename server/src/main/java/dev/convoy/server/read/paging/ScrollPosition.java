@@ -18,9 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param previousCursor the hit that the last page follows
  * @param repeatsFirstId whether a node of 0.4.0 or 0.3.0 has answered a repeated first id, and so
  *     may have skipped a page
+ * @param acceptsLastState whether the scroll continues without the catalog lease. Nodes of 0.4.0
+ *     neither read nor write this last field
  */
 record ScrollPosition(
-    Scroll scroll, long pageCount, @Nullable Hit previousCursor, boolean repeatsFirstId) {
+    Scroll scroll,
+    long pageCount,
+    @Nullable Hit previousCursor,
+    boolean repeatsFirstId,
+    boolean acceptsLastState) {
   /** The page number of the first id. */
   static final long FIRST_PAGE = 1;
 
@@ -30,7 +36,8 @@ record ScrollPosition(
         scroll,
         input.readVarLong(),
         input.readBoolean() ? Hit.readFrom(input) : null,
-        input.readBoolean());
+        input.readBoolean(),
+        input.remaining() > 0 && input.readBoolean());
   }
 
   void writeTo(ByteWriter output) {
@@ -41,6 +48,7 @@ record ScrollPosition(
       previousCursor.writeTo(output);
     }
     output.writeBoolean(repeatsFirstId);
+    output.writeBoolean(acceptsLastState);
   }
 
   /** Returns the position from which to answer the id of page {@code pageNumber}, or throws. */
@@ -61,12 +69,14 @@ record ScrollPosition(
           ErrorCode.SEARCH_CONTEXT_MISSING,
           "the first [scroll_id] has already returned the second page; send the [_scroll_id] of the latest response, or start a new scroll if that response was lost");
     }
-    return new ScrollPosition(scroll.moveTo(previousCursor), pageNumber, null, false);
+    return new ScrollPosition(
+        scroll.moveTo(previousCursor), pageNumber, null, false, acceptsLastState);
   }
 
   /** Returns the position after one more page, which ends at {@code next}. */
   ScrollPosition advance(Scroll next) {
-    return new ScrollPosition(next, pageCount + 1, scroll.nextPage().cursor(), false);
+    return new ScrollPosition(
+        next, pageCount + 1, scroll.nextPage().cursor(), false, acceptsLastState);
   }
 
   static ConvoyException createLostPageError() {

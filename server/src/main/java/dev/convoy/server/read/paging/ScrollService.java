@@ -14,6 +14,8 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.metadata.client.CatalogBarrier;
+import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.read.coordinator.PinnedTarget;
 import dev.convoy.server.read.coordinator.ReadRoutes;
 import dev.convoy.server.read.coordinator.RemoteReader;
@@ -142,7 +144,13 @@ public final class ScrollService {
                               Scroll.start(opened, firstPage),
                               true,
                               next ->
-                                  new ScrollPosition(next, ScrollPosition.FIRST_PAGE, null, false)))
+                                  new ScrollPosition(
+                                      next,
+                                      ScrollPosition.FIRST_PAGE,
+                                      null,
+                                      false,
+                                      CatalogBarrier.acceptsLastState(
+                                          opened.state(), request.parameters()))))
                   .thenCompose(
                       page ->
                           sendOperation(Operation.CREATE, id, keepAlive, page.next)
@@ -160,10 +168,17 @@ public final class ScrollService {
         SearchParameters.parseWithParameters(request, request.parseBody(), "scroll_id", "scroll");
     ScrollId id = ScrollId.parse(body.getString("scroll_id"));
     Duration keepAlive = Quantities.parseDuration("scroll", body.getString("scroll", "0"));
-    return sendOperation(Operation.LOAD, id, keepAlive, null)
+    return waitForLeaseIfNeeded(request, id)
+        .thenCompose(_ -> sendOperation(Operation.LOAD, id, keepAlive, null))
         .thenCompose(
             stored -> {
-              PinnedTarget target = createTarget(request, stored.scroll().pointInTime(), keepAlive);
+              Map<String, String> options =
+                  Map.of("allow_incomplete", Boolean.toString(stored.acceptsLastState()));
+              PinnedTarget target =
+                  createTarget(
+                      ReadRoutes.deriveRequest(request, options, request.receivedNanos()),
+                      stored.scroll().pointInTime(),
+                      keepAlive);
               target
                   .pointInTime()
                   .checkAccess(searches.coordinator().metadata().getState(), request);
@@ -171,6 +186,21 @@ public final class ScrollService {
               return readPage(target, id, position.scroll(), false, position::advance);
             })
         .thenCompose(page -> storePosition(request, id, keepAlive, page));
+  }
+
+  private CompletableFuture<?> waitForLeaseIfNeeded(RestRequest request, ScrollId id) {
+    MetadataService metadata = searches.coordinator().metadata();
+    if (metadata.hasCatalogLease()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return sendOperation(Operation.LOAD, id, Duration.ZERO, null)
+        .handle((stored, _) -> stored != null && stored.acceptsLastState())
+        .thenCompose(
+            acceptsLastState ->
+                acceptsLastState
+                    ? CompletableFuture.completedFuture(true)
+                    : CatalogBarrier.waitForLeaseBeforeRead(metadata, request.executor())
+                        .thenApply(_ -> true));
   }
 
   /** The position would pass the hits of a shard that did not answer, so no page is partial. */
