@@ -14,6 +14,7 @@ Status: fixed
   - A node renews a marker once the consequence is durable.
 - **Without birth times** Java reports the modification time as `creationTime`. If the two are equal, the node changes the modification time and reads again. If the value follows, it writes no marker and ignores an existing one.
 - **Rejected.** The inode number: ext4 reused it after `rm` and `cp -a`, and some file systems change it at each mount. The change time: `chown` and `chmod` change it.
-- **Cost.** Moving a whole cluster by file copy needs `accept_loss`. Volume snapshots, and copies that overwrite files in place (`rsync --inplace`, or `cp` onto the existing directory), stay undetected.
+- **Cost.** A file-copied disk beside two crashed voters quarantines the shard although all three voters return, where 0.3.0 recovered by itself.
+  Moving a whole cluster by file copy needs `accept_loss`. Volume snapshots, and copies that overwrite files in place (`rsync --inplace`, or `cp` onto the existing directory), stay undetected.
 - **Tests.** `BirthMarkerTest`, `BootValidatorTest`, and `system-tests/cases/operator/disks_3_file_copy_passes_for_restart.py`. The other tests imitate volume snapshots with `restore_snapshot` and
   `DiskFaults.restoreSnapshot`, which overwrite in place, so that none of them passes through this fix.

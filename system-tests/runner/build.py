@@ -65,6 +65,12 @@ def build_tests(java_home: pathlib.Path) -> None:
     SOURCES_PATH.write_text(json.dumps(source_times))
 
 
+def install_maven(java_home: pathlib.Path) -> None:
+    """The wrapper takes no lock, so several builds must not be the first to start it."""
+    subprocess.run([*MAVEN_COMMAND, "--version"], check=True, stdout=subprocess.DEVNULL, cwd=ROOT_DIRECTORY,
+                   env={**os.environ, "JAVA_HOME": str(java_home)})
+
+
 def build_product() -> None:
     subprocess.run([ROOT_DIRECTORY / "bin/convoy", "--version"], check=True, stdout=subprocess.DEVNULL, env={**os.environ, **MAVEN_ENVIRONMENT})
 

@@ -5,7 +5,7 @@ import contextlib
 import signal
 import sys
 
-from .build import RELEASE_COMMITS, build_product, build_release, build_tests, clean_if_needed
+from .build import RELEASE_COMMITS, build_product, build_release, build_tests, clean_if_needed, install_maven
 from .checks import list_check_jobs
 from .costs import read_costs, write_costs
 from .installation import Installation, find_java_home
@@ -48,6 +48,8 @@ def prepare_jobs(arguments: argparse.Namespace, is_scripts_only: bool) -> list[J
     selection, java_home = Selection(arguments.patterns), find_java_home()
     if not is_scripts_only:
         clean_if_needed()
+    if arguments.all:
+        install_maven(java_home)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         # Otherwise the first job that needs a release builds it.
         release_builds = executor.map(build_release, RELEASE_COMMITS.values() if arguments.all else ())

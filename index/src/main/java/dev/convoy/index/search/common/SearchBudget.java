@@ -171,7 +171,7 @@ public final class SearchBudget extends ReadTrial implements AutoCloseable {
     if (isCancelled()) {
       throw new ConvoyException(
           ErrorCode.SEARCH_CANCELLED,
-          "the search was cancelled because its client closed the connection");
+          "the search was cancelled, by a request to [_tasks] or because its client disconnected");
     }
     resources.preemptionPoint().run();
   }

@@ -134,7 +134,8 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
 
   private static void checkCancellation(RestRequest request) {
     if (request.context().isCancelled()) {
-      throw new ConvoyException(ErrorCode.SEARCH_CANCELLED, "the client closed the connection");
+      throw new ConvoyException(
+          ErrorCode.SEARCH_CANCELLED, "the request was cancelled, or its client disconnected");
     }
   }
 
