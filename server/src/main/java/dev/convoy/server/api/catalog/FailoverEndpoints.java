@@ -2,6 +2,7 @@ package dev.convoy.server.api.catalog;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
@@ -10,6 +11,7 @@ import dev.convoy.protocol.controller.following.AbandonedTails;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -30,7 +32,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** {@code /_failover}: who leads, the failover group, and promotion. */
 public final class FailoverEndpoints {
-  private static final Duration LEASE_WAIT_TIMEOUT = Duration.ofSeconds(10);
+  /** Exceeds the wait after a boot. */
+  private static final Duration LEASE_WAIT_TIMEOUT = Duration.ofSeconds(20);
+
   private static final Executor POLL_DELAY =
       CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -143,10 +147,6 @@ public final class FailoverEndpoints {
                 .setSetFailoverGroup(FailoverGroup.newBuilder().addAllClusters(clusters))));
   }
 
-  private boolean isWritable() {
-    return metadata.findWriteObstacle() == null;
-  }
-
   private RestResponse checkWritable() {
     long nowNanos = System.nanoTime();
     ObjectNode body =
@@ -156,10 +156,25 @@ public final class FailoverEndpoints {
 
   /** The first lease follows the election by one round trip to another region. */
   private CompletableFuture<RestResponse> waitUntilWritable(long deadlineNanos) {
-    return isWritable() || System.nanoTime() > deadlineNanos
-        ? CompletableFuture.completedFuture(getStatus())
-        : CompletableFuture.completedFuture(deadlineNanos)
-            .thenComposeAsync(this::waitUntilWritable, POLL_DELAY);
+    WriteObstacle obstacle = metadata.findWriteObstacle();
+    if (obstacle == null) {
+      ObjectNode body = status.describeLeadership();
+      if (body.path("writable").asBoolean()) {
+        return CompletableFuture.completedFuture(RestResponse.ofJson(body));
+      }
+    } else if (System.nanoTime() > deadlineNanos) {
+      ClusterInfo cluster = metadata.getState().cluster();
+      throw new ConvoyException(
+          ErrorCode.PROMOTION_FAILED,
+          "cluster [%s] takes no writes after %d s, and knows [%s] as the leader: %s"
+              .formatted(
+                  cluster.getName(),
+                  LEASE_WAIT_TIMEOUT.toSeconds(),
+                  cluster.getLeader(),
+                  obstacle.getDescription()));
+    }
+    return CompletableFuture.completedFuture(deadlineNanos)
+        .thenComposeAsync(this::waitUntilWritable, POLL_DELAY);
   }
 
   private RestResponse getStatus() {
