@@ -7,8 +7,8 @@ The figures and their method are [at the end](#measured-times). Alternatives wit
 
 A Raft group across regions would elect a leader but not fence its data nodes, so a lease is needed anyway. With the lease,
 an election needs only one persisted vote per cluster. Grants stay in memory, and a new controller assumes that one has
-just been made; persisting them would cost 2.5 Raft entries a second. The price is up to 15 s more if a voter's controller
-fails during the outage. Takeover took 17.2 s and 18.0 s with 400 streams, of which 15 s is the lease.
+just been made; persisting them would cost 2.5 Raft entries a second. The price was 15 s more for each change of a voter's controller
+during the outage, until the [remainder](bugs/takeover-3-controller-changes-postpone-takeover.md) of a grant without renewals was stored. Takeover took 17.2 s and 18.0 s with 400 streams, of which 15 s is the lease.
 
 Details that turned out to matter:
 

@@ -13,6 +13,7 @@ import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Ends a cluster's wait after its {@link Boots boot}, in which it may have forgotten grants and
@@ -21,19 +22,22 @@ import java.util.Map;
  * <p>A lease that counts on a forgotten grant also counts on its holder's own, which that cluster
  * has stored. A forgotten vote is in the memory of a candidate. So if no member has either, only
  * the current leader can hold a forgotten grant, and this cluster assumes that it does. A
- * controller that takes over during the wait starts it again.
+ * controller that takes over during the wait continues from the stored progress.
  */
 final class BootWait {
   /** Nodes that have outlived the boot keep their write lease until their catalog lease ends. */
   private static final long MIN_DURATION_NANOS = CatalogLeases.DURATION_NANOS;
 
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A time at or after the boot. */
   private final long startNanos;
 
   /** By member, the epoch whose leader had no rival there at some time after the boot. */
   private final Map<String, Long> confirmedEpochs = new HashMap<>();
 
-  BootWait(long nowNanos) {
-    startNanos = nowNanos;
+  BootWait(ClusterInfo cluster, long nowNanos) {
+    startNanos = nowNanos - getWaitedNanos(cluster.getBoot());
   }
 
   /**
@@ -78,6 +82,25 @@ final class BootWait {
     } else if (elapsedNanos >= WriteLease.READ_DURATION_NANOS) {
       setWait(transaction, BootInfo.Wait.WRITE_LEASES);
     }
+    storeProgressIfDue(transaction, elapsedNanos);
+  }
+
+  private static void storeProgressIfDue(Transaction transaction, long elapsedNanos) {
+    ClusterInfo current = transaction.getCluster();
+    if (Leadership.hasGroup(current)
+        && Boots.isWaiting(current)
+        && elapsedNanos - getWaitedNanos(current.getBoot()) >= PROGRESS_INTERVAL_NANOS) {
+      transaction.updateCluster(
+          cluster ->
+              cluster
+                  .getBootBuilder()
+                  .setWaitedNanos(elapsedNanos)
+                  .setWaitedBootId(Boots.getId(current.getBoot())));
+    }
+  }
+
+  private static long getWaitedNanos(BootInfo boot) {
+    return boot.getWaitedBootId() == Boots.getId(boot) ? boot.getWaitedNanos() : 0;
   }
 
   /** The object store can still reveal a restore, for which the full wait leaves it the time. */

@@ -16,6 +16,9 @@ final class ElectionTimer {
   /** How long a candidate that got a vote has to finish before others compete. */
   private static final long CANDIDATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** The time for a leader to find a new controller. */
+  private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private long leaseEndNanos;
   private long deferredUntilNanos;
   private long votedAtNanos;
@@ -23,9 +26,19 @@ final class ElectionTimer {
   /** The last vote has expired, and its candidate has since answered from the unchanged epoch. */
   private boolean isVoteUnused;
 
-  /** A new controller assumes that its predecessor has just granted a lease, and voted. */
-  ElectionTimer(long nowNanos) {
-    leaseEndNanos = nowNanos + WriteLease.DURATION_NANOS;
+  /**
+   * A new controller assumes that its predecessor has just voted. On a follower, it waits for the
+   * rest of the stored grant. A leader's timer also bounds the leases of its nodes, and a boot may
+   * have lost the grant, so both wait for a whole lease.
+   */
+  ElectionTimer(ClusterInfo cluster, boolean isBoot, long nowNanos) {
+    leaseEndNanos =
+        nowNanos
+            + (isBoot || Leadership.isLeader(cluster)
+                ? WriteLease.DURATION_NANOS
+                : Math.max(
+                    DISCOVERY_TIMEOUT_NANOS,
+                    cluster.getLeadership().getGrant().getDurationNanos()));
     deferredUntilNanos = nowNanos;
     votedAtNanos = nowNanos;
   }

@@ -55,9 +55,11 @@ public final class FailoverAgent {
       Boots.beginBoot(transaction, transaction.getPendingVersion() == 1);
       LeaderRecords.beginCheck(transaction);
     }
-    bootWait = new BootWait(nowNanos);
+    bootWait = new BootWait(transaction.getCluster(), nowNanos);
     ownGrant = new OwnGrant(transaction.getCluster(), nowNanos);
-    timer = new ElectionTimer(nowNanos);
+    timer = new ElectionTimer(transaction.getCluster(), isBoot, nowNanos);
+    // The votes that began this epoch are no reason to defer an election.
+    highestVotedEpoch = transaction.getCluster().getEpoch();
     peers = new Peers(nowNanos);
     completeness = new CompletenessMonitor(leases, peers);
   }
@@ -200,7 +202,7 @@ public final class FailoverAgent {
     Members.removeUnreachable(transaction);
     bootWait.advance(transaction, ownGrant, nowNanos);
     RoleChanges.applyBatch(transaction);
-    ownGrant.removeIfExpired(transaction, nowNanos);
+    ownGrant.tick(transaction, nowNanos);
     fence.tick(transaction, nowNanos);
     advanceCandidacy(transaction, nowNanos, isBehind);
     if (Leadership.isLeader(transaction.getCluster())) {

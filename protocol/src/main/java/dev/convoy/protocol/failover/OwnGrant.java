@@ -9,16 +9,26 @@ import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.state.Transaction;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The lease that this cluster has granted, to another leader or to itself. It has one holder at a
  * time. Two majorities intersect, so two leaders never hold a write lease at once.
  *
- * <p>Only the holder and the duration are persisted. A new controller assumes that its predecessor
- * has just renewed the grant.
+ * <p>Only the holder and the duration are persisted, and a new controller counts that duration from
+ * its own start. Once the renewals have stopped, the stored duration is what remains of the grant,
+ * so that changes of the controller do not prolong it. The next renewal then needs a commit.
  */
 final class OwnGrant {
+  /** Exceeds the pause in renewals that a change of the holder's controller causes. */
+  private static final long RENEWAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long REMAINDER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private long expiresAtNanos;
+
+  /** Whether the stored duration is that of a grant which this controller has made. */
+  private boolean isRenewable;
 
   OwnGrant(ClusterInfo cluster, long nowNanos) {
     expiresAtNanos = nowNanos + cluster.getLeadership().getGrant().getDurationNanos();
@@ -66,6 +76,7 @@ final class OwnGrant {
       return false;
     }
     expiresAtNanos = Math.max(expiresAtNanos, nowNanos + grant.getDurationNanos());
+    isRenewable = true;
     // A write lease can outlast the read lease that renews it.
     Grant stored =
         expiresAtNanos - nowNanos > grant.getDurationNanos()
@@ -111,7 +122,23 @@ final class OwnGrant {
     }
   }
 
-  void removeIfExpired(Transaction transaction, long nowNanos) {
+  /** Removes an expired grant, and stores the remainder of one that is no longer renewed. */
+  void tick(Transaction transaction, long nowNanos) {
+    removeIfExpired(transaction, nowNanos);
+    ClusterInfo current = transaction.getCluster();
+    long remainingNanos = expiresAtNanos - nowNanos;
+    if (Leadership.hasGroup(current)
+        && current.getLeadership().hasGrant()
+        && current.getLeadership().getGrant().getDurationNanos() - remainingNanos
+            >= (isRenewable ? RENEWAL_TIMEOUT_NANOS : REMAINDER_INTERVAL_NANOS)) {
+      isRenewable = false;
+      transaction.updateCluster(
+          cluster ->
+              cluster.getLeadershipBuilder().getGrantBuilder().setDurationNanos(remainingNanos));
+    }
+  }
+
+  private void removeIfExpired(Transaction transaction, long nowNanos) {
     if (nowNanos >= expiresAtNanos && transaction.getCluster().getLeadership().hasGrant()) {
       transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().clearGrant());
     }

@@ -31,7 +31,13 @@ final class Peers {
     EpochRecord epoch = EpochProofs.findCurrent(cluster);
     return FailoverMessage.newBuilder()
         .setClusterUuid(cluster.getUuid())
-        .setBoot(cluster.getBoot().toBuilder().clearWait().clearWaivedLineage().clearOriginalUuid())
+        .setBoot(
+            cluster.getBoot().toBuilder()
+                .clearWait()
+                .clearWaivedLineage()
+                .clearOriginalUuid()
+                .clearWaitedNanos()
+                .clearWaitedBootId())
         .setWaiting(Boots.isWaiting(cluster))
         .setReceiverBoot(Members.getMember(cluster, receiver).getBoot())
         .setIncarnation(cluster.getIncarnation())

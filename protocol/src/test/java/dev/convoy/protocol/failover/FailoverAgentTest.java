@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs agents over a lossy network and checks at every step that at most one holds a lease. */
@@ -74,6 +75,41 @@ class FailoverAgentTest {
       runSeconds(1);
     }
 
+    assertThat(listWritable()).containsExactly("east");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 12", "false, 6", "true, 12", "true, 6"})
+  void changesOfTheControllersDoNotRestartTheWaitForTheLeader(boolean isBoot, int intervalSeconds) {
+    startGroup(3, 0);
+    regions.get("east").promote(false);
+    runSeconds(5);
+    isolate("east");
+    regions.get("west").restartController(isBoot);
+
+    for (int second = 1; second <= 30; second++) {
+      runSeconds(1);
+      if (second % intervalSeconds == 0) {
+        List.of("home", "west").forEach(name -> regions.get(name).restartController(false));
+      }
+    }
+
+    assertThat(listWritable()).containsExactly("home");
+  }
+
+  @Test
+  void renewalRestoresTheDurationThatTheNextControllerWaits() {
+    startGroup(3, 0);
+    isolate("home");
+    runSeconds(12);
+    cutLinks.clear();
+    runSeconds(4);
+    isolate("home");
+    List.of("east", "west").forEach(name -> regions.get(name).restartController(false));
+
+    runSeconds(13);
+    assertThat(listWritable()).containsExactly("home");
+    runSeconds(4);
     assertThat(listWritable()).containsExactly("east");
   }
 
