@@ -9,10 +9,9 @@ Status: fixed
   generation counted as deleted.
 - **Fix.** Before a holder follows, `RemovalScan` finds the removals that it lacks and whose remaining copy the leader lacks, and undoes them with the holder's documents. A removal
   also records the origin of the remaining copy's generation. That generation counts as deleted only if the catalog's marks cover this origin.
-- **Limits.** A removal that was logged below feature level 3 names no generation. Nothing tells its lost survivor from a deleted one, so it is not undone. Nor is a compacted
-  removal undone if every member has applied it.
+- **Limits.** [events-2](events-2-old-removal-is-not-undone.md) has the removals from below feature level 3, and those that every member has compacted.
 - **Cost.** From feature level 3, a field of `TailRequest` and about 30 bytes per removal. The import of a backing shard reads the ids of the leader's operations that the holder lacks,
   unless the holder's copy is empty. Not measured.
 - **Tests.** `LifetimeMergeTest.compactedRemovalIsUndoneFromAHolderIfTheRemainingCopyIsLost`, `DuplicateRemovalTest.removalIsUndoneIfTheSurvivorsGenerationIsUnknownButNotIfItWasDeleted`, and
   `system-tests/cases/journal/events_1_compacted_removal_is_not_undone.py`.
-- **Not traced.** At commit 2a01e384, under the unrelated mutant "a condition does not wait for the tail", seed 4950 lost an event. That fits a later copy that was lost with its whole generation.
+- **Same bug.** [known-27](known-27-seed-4950-loses-an-event.md), a seed of the simulator.

@@ -121,6 +121,14 @@ record CopyContents(History history, long sealedEnd) implements ShardContents, R
   }
 
   @Override
+  public boolean holdsRestorableValues(long end) {
+    return history.listRecordsFrom(sealedEnd).stream()
+        .filter(prefix -> prefix.getEnd() <= end)
+        .flatMap(prefix -> prefix.changes.values().stream())
+        .anyMatch(record -> record.origins().isRemoved() && record.origins().event().isPresent());
+  }
+
+  @Override
   public SortedMap<Long, String> listIdsBySeqNo(RecordBatch batch) {
     return history.listIdsBySeqNo(batch);
   }

@@ -201,10 +201,12 @@ final class RecordReader {
         .anyMatch(
             operation ->
                 switch (operation.readMergeSection()) {
-                  case MergeSection.Joined(_, OperationSet joined) ->
-                      joined
-                          .streamOperations()
-                          .anyMatch(hidden -> !hidden.isExternal() && !hidden.values().isEmpty());
+                  case MergeSection.Joined(DocumentOrigins origins, OperationSet joined) ->
+                      (origins.isRemoved() && origins.event().isPresent())
+                          || joined
+                              .streamOperations()
+                              .anyMatch(
+                                  hidden -> !hidden.isExternal() && !hidden.values().isEmpty());
                   case MergeSection.Versioned _ -> replacesUnversionedValues(operation);
                   case null, default -> false;
                 });

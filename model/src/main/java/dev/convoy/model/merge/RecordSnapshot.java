@@ -34,8 +34,8 @@ public interface RecordSnapshot extends DocumentView, Closeable {
 
   /**
    * Returns whether a compaction up to {@code end} could drop values without an external version
-   * that a write with one has replaced. A tail that refuses that write restores them. It reads the
-   * header of each operation.
+   * that a write with one has replaced, or the source of a removed duplicate. A merge restores them
+   * if it refuses that write, or lacks the remaining copy. It reads the header of each operation.
    */
   default boolean holdsRestorableValues(long end) {
     return false;

@@ -262,10 +262,10 @@ public final class CompactionPlanner {
     return new CompactionStep.Compact(targetEnd);
   }
 
-  /** Returns whether a tail may yet need replaced values from the history below the target. */
+  /** Returns whether a merge may yet need replaced values or removed events from the history. */
   private boolean mayRestoreValues(ClusterState state, IndexInfo index, Copy copy) {
     IndexInfo visible = state.indices().getOrDefault(index.getMergedInto(), index);
-    if (!index.getStream().isEmpty()
+    if (!(index.getStream().isEmpty() || index.getMayHaveDuplicates())
         || !(index.getIncomplete() || Completeness.mayLackWrites(state.cluster(), visible))) {
       return false;
     }

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cluster can receive a removal without the later copy, which is in another shard. If its
  * leader lacks that copy, it stores the removed one again. A tail that brings the copy repeats the
- * removal.
+ * removal. If no cluster has either copy, the loss is reported.
  */
 final class DuplicateRemoval {
   /** Pages with fewer client ids than this share a round of lookups. */
@@ -63,6 +63,9 @@ final class DuplicateRemoval {
 
   /** The start of the first page with a pair of copies that awaits a former leader, if any. */
   private long undecidedStart = Long.MAX_VALUE;
+
+  /** Whether a page from {@link #undecidedStart} on has an orphan that cannot be undone. */
+  private boolean hasUndecidedLoss;
 
   /** Kept across attempts, because no follower would reach the current end of a busy shard. */
   private final List<Duplicate> pendingDuplicates = new ArrayList<>();
@@ -131,7 +134,12 @@ final class DuplicateRemoval {
       removeOnceReplicated(repeat);
     } else if (undecidedStart == Long.MAX_VALUE) {
       next.run();
+    } else if (hasUndecidedLoss
+        && OrphanedRemovals.awaitsTail(host.getState(), task.getIndex(host.getState()))) {
+      throw ConvoyException.shardUnavailable(
+          "whether a removed duplicate has a remaining copy depends on a member's tail");
     } else if (!awaitsProof(host.getState())) {
+      hasUndecidedLoss = false;
       checkedEnd = undecidedStart;
       scannedEnd = undecidedStart;
       undecidedStart = Long.MAX_VALUE;
@@ -305,6 +313,7 @@ final class DuplicateRemoval {
       for (DocumentRecord event : events) {
         if (isInWindow
             || event.origins().lifetime().survivorUuid() == other.getUuid()
+            || OrphanedRemovals.isLegacyRemoval(index, event)
             || RetryWindow.mayHoldTimestamp(other, event.origins().event().timestampMillis())) {
           RecordLookup.addId(requests, other, event.id());
         }
@@ -314,14 +323,22 @@ final class DuplicateRemoval {
         host,
         requests,
         responses -> {
-          List<DocumentRecord> orphans = listOrphanedRemovals(state, events, responses);
-          if (orphans.isEmpty()) {
-            pendingDuplicates.addAll(matchCopies(state, responses));
-            finishPage(pageEnd);
-            next.run();
+          List<DocumentRecord> orphans =
+              OrphanedRemovals.selectOrphans(state, index, events, responses);
+          List<DocumentRecord> restorable = readSources(state, orphans);
+          if (restorable.isEmpty()) {
+            reportLoss(
+                state,
+                orphans,
+                responses,
+                () -> {
+                  pendingDuplicates.addAll(matchCopies(state, responses));
+                  finishPage(pageEnd);
+                  next.run();
+                });
           } else if (scope == Scope.ALL_LEADERS) {
             // The page is checked again afterwards, and so are the operations that this logs.
-            OrphanedRemovals.undoRemovals(host, task, orphans, next);
+            OrphanedRemovals.undoRemovals(host, task, restorable, next);
           } else {
             // The creates of this leader have missed these events too.
             scope = Scope.ALL_LEADERS;
@@ -330,31 +347,48 @@ final class DuplicateRemoval {
         });
   }
 
-  /**
-   * Returns, with their sources, some of the removed {@code events} whose remaining copy's
-   * generation has no record of their id.
-   */
-  private List<DocumentRecord> listOrphanedRemovals(
-      ClusterState state, List<DocumentRecord> events, Map<ShardId, RecordResponse> responses)
+  /** Returns, with their sources, some of the {@code orphans} that can be undone. */
+  private List<DocumentRecord> readSources(ClusterState state, List<DocumentRecord> orphans)
       throws IOException {
-    List<DocumentRecord> orphans = new ArrayList<>();
+    List<DocumentRecord> restorable = new ArrayList<>();
     long sourceBytes = 0;
-    for (DocumentRecord event : OrphanedRemovals.selectOrphans(state, events, responses)) {
+    for (DocumentRecord event : orphans) {
       if (sourceBytes >= TailExport.PAGE_SOURCE_BYTES) {
         break;
       }
-      try (RecordSnapshot snapshot =
-          host.openPrimary(task.shardId(), task.term()).acquireRecords()) {
-        ByteString removedSource = snapshot.findRemovedSource(event);
-        sourceBytes += removedSource.size();
-        if (!removedSource.isEmpty()
-            && snapshot.findRecord(event.id()).origins().equals(event.origins())) {
-          orphans.add(
-              new DocumentRecord(event.id(), event.origins(), event.version(), removedSource));
+      if (OrphanedRemovals.mayUndo(state, task.getIndex(state), event)) {
+        try (RecordSnapshot snapshot =
+            host.openPrimary(task.shardId(), task.term()).acquireRecords()) {
+          ByteString removedSource = snapshot.findRemovedSource(event);
+          if (!removedSource.isEmpty()
+              && snapshot.findRecord(event.id()).origins().equals(event.origins())) {
+            sourceBytes += removedSource.size();
+            restorable.add(
+                new DocumentRecord(event.id(), event.origins(), event.version(), removedSource));
+          }
         }
       }
     }
-    return orphans;
+    return restorable;
+  }
+
+  /** Reports the {@code orphans} that are still missing once no member can bring a copy. */
+  private void reportLoss(
+      ClusterState state,
+      List<DocumentRecord> orphans,
+      Map<ShardId, RecordResponse> responses,
+      MergeHost.Continuation next)
+      throws IOException {
+    List<String> lostIds = OrphanedRemovals.listLostIds(state, task.shardId(), orphans, responses);
+    if (lostIds.isEmpty()) {
+      next.run();
+    } else if (awaitsProof(state) || OrphanedRemovals.awaitsTail(state, task.getIndex(state))) {
+      undecidedStart = Math.min(undecidedStart, scannedEnd);
+      hasUndecidedLoss = true;
+      next.run();
+    } else {
+      OrphanedRemovals.reportLoss(host, task, lostIds, next);
+    }
   }
 
   private List<Duplicate> matchCopies(ClusterState state, Map<ShardId, RecordResponse> responses) {

@@ -46,11 +46,10 @@ final class RemovalScan {
     }
     ClusterState state = host.getState();
     Map<ShardId, RecordRequest.Builder> requests = new TreeMap<>();
+    IndexInfo index = task.getIndex(state);
     for (DocumentRecord removal : removals) {
-      IndexInfo survivorIndex = state.indices().get(removal.origins().lifetime().survivorUuid());
-      if (survivorIndex != null) {
-        RecordLookup.addId(requests, survivorIndex, removal.id());
-      }
+      OrphanedRemovals.listSurvivorIndices(state, index, removal)
+          .forEach(other -> RecordLookup.addId(requests, other, removal.id()));
     }
     // Indices freeze during an import, so one that this lookup unfroze could freeze before the
     // retry.
@@ -59,7 +58,7 @@ final class RemovalScan {
         host,
         requests,
         responses ->
-            fetchSources(OrphanedRemovals.selectOrphans(state, removals, responses), next));
+            fetchSources(OrphanedRemovals.selectOrphans(state, index, removals, responses), next));
   }
 
   /** Returns the next removals whose survivor's generation was not deleted, or none at the end. */
@@ -76,7 +75,7 @@ final class RemovalScan {
                 .filter(EventCopy.createSharedIdFilter(host.getState(), task.shardId()))
                 .distinct()
                 .map(snapshot::findRecord)
-                .filter(record -> OrphanedRemovals.mayNeedSource(state, record))
+                .filter(record -> OrphanedRemovals.mayUndo(state, task.getIndex(state), record))
                 .toList();
       }
     }

@@ -79,7 +79,9 @@ public final class UnindexedReads {
   private static String describeEntry(IndexInfo index, UnindexedValues entry) {
     return "a merge could not index %s in [%s]"
         .formatted(
-            entry.getPathsList().contains("") ? "documents" : "values of " + entry.getPathsList(),
+            entry.getPathsList().contains("")
+                ? "or recover documents"
+                : "values of " + entry.getPathsList(),
             index.getName());
   }
 }

@@ -103,6 +103,16 @@ class CompactionPlannerTest {
   }
 
   @Test
+  void compactionOfARemovedEventWaitsWhileItsGenerationIsMerged() {
+    placement.getCommitBuilder().setEnd(END);
+    snapshot.getIndicesBuilder(0).setStream("events").setIncomplete(true);
+    holdsRestorableValues = true;
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END));
+    snapshot.getIndicesBuilder(0).setMayHaveDuplicates(true);
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Wait(Blocker.OUTSTANDING_TAIL));
+  }
+
+  @Test
   void sealingIsOfferedOnceAndWaitsForTheHandoverOnlyAWhile() {
     prepareSealing();
     assertThat(selectStep("a")).isEqualTo(new CompactionStep.OfferSealing());

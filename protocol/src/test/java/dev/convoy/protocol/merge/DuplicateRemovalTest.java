@@ -572,6 +572,72 @@ class DuplicateRemovalTest implements MergeHost {
     snapshot.getStreamsBuilder(0).clearIndexUuids().addAllIndexUuids(uuids.reversed());
   }
 
+  @ParameterizedTest
+  @CsvSource({"none, true", "tombstone, false", "policy, false"})
+  void removalOfAnEarlierReleaseIsUndoneUnlessAGenerationMayHaveBeenDeleted(
+      String evidence, boolean isUndone) throws IOException {
+    Generation removed = loseRemainingCopies();
+    removed.records.replaceAll(
+        (_, record) -> record.withOrigins(record.origins().undoRemoval().applyRemoval()));
+    if (evidence.equals("tombstone")) {
+      snapshot.addChangesBuilder().setKey("DELETION/.ds-events-2027.01.08-000002/7");
+    } else if (evidence.equals("policy")) {
+      removed.index.putSettings("index.lifecycle.name", "week");
+    }
+
+    runRemoval(createRemoval(removed));
+
+    assertThat(removed.countLiveEvents()).isEqualTo(isUndone ? IDS.size() : 0);
+    assertThat(isLossReported()).isEqualTo(!isUndone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactedOrphanIsReportedUnlessItWasSentAgain(boolean isSentAgain) throws IOException {
+    Generation removed = loseRemainingCopies();
+    removed.removedSource = ByteString.EMPTY;
+    if (isSentAgain) {
+      var _ = new Generation(CURRENT, CURRENT, MILLIS);
+    }
+
+    runRemoval(createRemoval(removed));
+
+    assertThat(isLossReported()).isEqualTo(!isSentAgain);
+  }
+
+  @Test
+  void compactedOrphanIsReportedOnlyAfterEveryAwaitedTail() throws IOException {
+    Generation removed = loseRemainingCopies();
+    removed.removedSource = ByteString.EMPTY;
+    snapshot.getShardsBuilder(1).addTailSourcesBuilder().setCluster("east");
+    DuplicateRemoval removal = createRemoval(removed);
+    assertThatThrownBy(() -> runRemoval(removal)).hasMessageContaining("a member's tail");
+    assertThat(isLossReported()).isFalse();
+
+    snapshot.getShardsBuilder(1).clearTailSources();
+    runRemoval(removal);
+
+    assertThat(isLossReported()).isTrue();
+  }
+
+  /** Returns a generation whose events were removed for copies that a lost leader held. */
+  private Generation loseRemainingCopies() throws IOException {
+    snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber());
+    var removed = new Generation(FIRST, FIRST, MILLIS);
+    var survivor = new Generation(SECOND, SECOND, MILLIS);
+    checkAllGenerations();
+    removed.lineage = removed.lineage.addMarks(HighWaterMarks.EMPTY.raise(SECOND, 9));
+    snapshot.getClusterBuilder().getLeadershipBuilder().setLineage("lineage");
+    addUnprovenEpoch(SECOND).setOutcome(EpochRecord.Outcome.LOSS_ACCEPTED);
+    survivor.records.replaceAll((id, _) -> DocumentRecord.createAbsent(id));
+    survivor.index.clearTimeRanges();
+    return removed;
+  }
+
+  private boolean isLossReported() {
+    return commands.stream().anyMatch(Command::hasRecordUnindexedValues);
+  }
+
   @Test
   void removalScanFindsTheSurvivorInAFrozenGenerationWithoutAWriter() throws IOException {
     snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber());
@@ -738,6 +804,7 @@ class DuplicateRemovalTest implements MergeHost {
     final Map<String, DocumentRecord> records = new HashMap<>();
     final TimeRangeSet ranges;
     LogLineage lineage;
+    ByteString removedSource = SOURCE;
 
     /** Stands in for the end of the log in lookups. */
     int changeCount;
@@ -827,7 +894,7 @@ class DuplicateRemovalTest implements MergeHost {
 
     @Override
     public ByteString findRemovedSource(DocumentRecord removed) {
-      return SOURCE;
+      return removedSource;
     }
 
     @Override

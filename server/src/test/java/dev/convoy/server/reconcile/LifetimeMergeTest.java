@@ -321,6 +321,9 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
     var removal = new DocumentRecord("b", origins.withLifetime(lifetime), 1, ByteString.EMPTY);
     home.answerRecordRequest(RecordRequest.newBuilder().addRemovals(removal.toMessage()));
     assertThat(home.findSource("b")).isNull();
+    try (RecordSnapshot snapshot = home.index.acquireRecords()) {
+      assertThat(snapshot.holdsRestorableValues(Long.MAX_VALUE)).isTrue();
+    }
     east.write(CREATE, "c", SOURCE);
 
     east.importTail(home);

@@ -219,6 +219,15 @@ public final class CatalogChanges {
     return getChange(state, key).getOrigin();
   }
 
+  /**
+   * Returns whether a user may have deleted a backing index of {@code stream}. Those of a stream
+   * whose name continues this one's after a hyphen count too.
+   */
+  public static boolean hasGenerationTombstone(ClusterState state, String stream) {
+    String prefix = ChangeKeys.forGenerationDeletions(stream);
+    return !state.changes().subMap(prefix, prefix + Character.MAX_VALUE).isEmpty();
+  }
+
   /** Returns the keys that start with {@code prefix}, which ends with a slash. */
   public static Set<String> listKeys(ClusterState state, String prefix) {
     // '0' is the character after '/'.

@@ -87,6 +87,11 @@ public final class ChangeKeys {
     return formatKey(Type.DELETION, name, "");
   }
 
+  /** Returns the prefix of the keys of the deleted backing indices of {@code stream}. */
+  static String forGenerationDeletions(String stream) {
+    return Type.DELETION + "/" + Names.BACKING_INDEX_PREFIX + Names.getOriginalName(stream) + "-";
+  }
+
   public static String forDeletion(IndexInfo index) {
     return formatKey(
         Type.DELETION, Names.getOriginalName(index.getName()), Long.toString(index.getUuid()));
