@@ -1,9 +1,11 @@
 # takeover-5: a leader whose nodes cannot write keeps its lease, and no region takes over
 
-Status: suspected
+Status: fixed
 
-- **Found by** a model tester of takeovers.
-- **Kind.** Outage, seen once, without a control.
-- **How it showed.** With the fsync of `wal/` hung on all three nodes of home, no region took a write for 60 s. Home answered `writable: false` and kept renewing its lease. A switchover then succeeded within a second. With every file hung, east took over after 16 and 19 s.
-- **Same mistake, by reading.** Dead data nodes beside dedicated controllers.
-- **Suggested fix.** Such a leader gives way to a successor that can write, without flapping when all regions are full or overloaded.
+- **Found by** a model tester of takeovers. Kind: no region takes writes.
+- **How it showed.** With the fsync of `wal/` hung on all nodes of home, home answered `writable: false` and kept renewing its lease. So did a dedicated controller whose data node was dead.
+  Both repeated on real processes, with no write for the 60 s that the scripts wait.
+- **Cause.** The lease showed only that the controllers ran.
+- **Fix.** Such a leader [yields](../yielding-leader.md) to a member that can write. Writes resumed after 33 s with hung logs, and after 26 s with the dead node.
+- **Tests.** `FailoverAgentTest.leaderThatCannotWrite*` and `loadThatStallsEveryLeaderMovesAtGrowingIntervals`, and `ScriptedFailoverTest.leaderWithoutDataNodesYieldsToAFollower`.
+- **Scripts.** `system-tests/cases/controllers/takeover_5_leader_with_hung_logs_keeps_lease.py` and `takeover_5_leader_without_data_nodes_keeps_lease.py`

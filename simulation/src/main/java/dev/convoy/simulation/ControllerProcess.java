@@ -18,6 +18,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.placement.WriteTargets;
 import dev.convoy.protocol.failover.CatalogLeases;
 import dev.convoy.protocol.failover.LeadershipConfirmation;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class ControllerProcess {
   final Controller controller;
   final FailoverHost failover;
   final CatalogHost catalog;
+  final WriteTargets writeTargets;
   private final CatalogLeases catalogLeases;
   private final World world;
 
@@ -69,6 +71,7 @@ final class ControllerProcess {
     loop.host.wallClockOffsetMillis =
         world.scheduler.sampleElement(region.machines).host.wallClockOffsetMillis;
     startNanos = loop.getNanoTime();
+    writeTargets = new WriteTargets(startNanos);
     committedState = region.getState();
     catalogLeases = new CatalogLeases(committedState.version(), startNanos);
     controller =
@@ -241,6 +244,9 @@ final class ControllerProcess {
         controller.setNodeAlive(node.getName(), alive, loop.getWallTimeMillis());
       }
     }
+    controller.update(
+        loop.getWallTimeMillis(),
+        transaction -> writeTargets.checkShards(transaction, loop.getNanoTime()));
     controller.tick(loop.getWallTimeMillis());
     catalog.tick();
   }

@@ -60,6 +60,9 @@ final class FailoverHost {
 
   void tick() {
     boolean wasPromoting = agent.isPromoting();
+    agent.recordWriteAbility(
+        process.writeTargets.canWrite(process.isCommitting(), loop.getNanoTime()),
+        loop.getNanoTime());
     var requests =
         process.controller.compute(
             loop.getWallTimeMillis(),

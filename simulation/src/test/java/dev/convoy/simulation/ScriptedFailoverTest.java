@@ -39,6 +39,25 @@ class ScriptedFailoverTest extends ScriptedTestCase {
     checkProofAfterVoidedDeletion("1h", 2);
   }
 
+  @Test
+  void leaderWithoutDataNodesYieldsToAFollower() {
+    hasFailoverGroup = true;
+    runScript(
+        3,
+        () -> {
+          scheduler.runFor(5 * SECOND);
+          home.machines.forEach(machine -> machine.stopProcess(/* clean= */ false));
+          long stoppedAtNanos = scheduler.getNowNanos();
+          waitUntil(() -> world.findLeader().equals(east));
+          waitUntil(
+              () ->
+                  new ConvergenceChecker(world)
+                      .findUnwritableShard(stoppedAtNanos + SECOND)
+                      .isEmpty());
+          home.machines.forEach(Machine::startProcess);
+        });
+  }
+
   private void checkProofAfterVoidedDeletion(String leasePeriod, long expectedEnd) {
     runScript(
         3,

@@ -4,7 +4,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Decides when this cluster regards the leader as gone, and when it is its turn to be a candidate.
@@ -90,10 +90,10 @@ final class ElectionTimer {
    * Returns whether this cluster should be a candidate.
    *
    * @param highestVotedEpoch the highest epoch in which any member is known to have voted
-   * @param ranksLast whether every other member should get its turn first
+   * @param skippedRounds how many turns every other member should get first
    */
   boolean isElectionDue(
-      ClusterInfo cluster, long highestVotedEpoch, BooleanSupplier ranksLast, long nowNanos) {
+      ClusterInfo cluster, long highestVotedEpoch, IntSupplier skippedRounds, long nowNanos) {
     List<String> group = cluster.getFailover().getGroupList();
     if (Leadership.isLeader(cluster)) {
       // Votes for a candidate that never took over block this epoch's lease.
@@ -111,8 +111,7 @@ final class ElectionTimer {
             .takeWhile(member -> !member.equals(cluster.getName()))
             .filter(member -> !member.equals(cluster.getLeader()))
             .count();
-    return overdueNanos >= rank * RANK_DELAY_NANOS
-        && (overdueNanos >= (rank + group.size() - 1) * RANK_DELAY_NANOS
-            || !ranksLast.getAsBoolean());
+    return overdueNanos
+        >= (rank + (group.size() - 1L) * skippedRounds.getAsInt()) * RANK_DELAY_NANOS;
   }
 }

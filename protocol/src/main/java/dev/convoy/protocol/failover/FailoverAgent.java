@@ -29,6 +29,7 @@ public final class FailoverAgent {
   private final ElectionTimer timer;
   private final Peers peers;
   private final CompletenessMonitor completeness;
+  private final WriteAbility ability;
   private final Leases leases = new Leases();
   private final WriteFence fence = new WriteFence();
   private LeaderAuthority authority = LeaderAuthority.NONE;
@@ -61,6 +62,7 @@ public final class FailoverAgent {
     // The votes that began this epoch are no reason to defer an election.
     highestVotedEpoch = transaction.getCluster().getEpoch();
     peers = new Peers(nowNanos);
+    ability = new WriteAbility(nowNanos);
     completeness = new CompletenessMonitor(leases, peers);
   }
 
@@ -82,6 +84,16 @@ public final class FailoverAgent {
       peers.resetIntervals();
       election = null;
     }
+  }
+
+  /** Records whether some shard that new documents go to has the nodes and disks to take them. */
+  public void recordWriteAbility(boolean canWrite, long nowNanos) {
+    ability.recordCheck(canWrite, nowNanos);
+  }
+
+  /** Returns whether this leader lets its lease expire, because only another member can write. */
+  public boolean isYielding() {
+    return ability.isYielding();
   }
 
   /** On the leader, returns the members whose grants it awaits. */
@@ -139,6 +151,7 @@ public final class FailoverAgent {
         response.setNoRivalAgeNanos(Math.max(0, nowNanos - confirmedAtNanos));
         minVoteRequestNanos = nowNanos;
       }
+      response.setIsAbleSuccessor(ability.isAbleSuccessor(transaction.getCluster(), nowNanos));
       if (request.getEpochsHash() != EpochProofs.computeHash(transaction.getCluster())) {
         response.addAllEpochs(transaction.getCluster().getLeadership().getEpochsList());
       }
@@ -168,6 +181,7 @@ public final class FailoverAgent {
     }
     ClusterInfo cluster = transaction.getCluster();
     bootWait.recordResponse(request, response);
+    ability.recordResponse(response);
     if (response.getLeaseNanos() > 0) {
       leases.recordGrant(request, response);
     }
@@ -211,8 +225,9 @@ public final class FailoverAgent {
     ClusterInfo cluster = transaction.getCluster();
     authority = new LeaderAuthority(leases.getHeldLease(), completeness.getTrustedLease(), true);
 
+    ability.tick(cluster, peers, nowNanos);
     List<String> grantors =
-        Leadership.isLeader(cluster) && !Leadership.hasResigned(cluster)
+        Leadership.isLeader(cluster) && !Leadership.hasResigned(cluster) && !ability.isYielding()
             ? Members.listGrantors(cluster)
             : List.of();
     for (String peer : ClusterSettings.getRemoteSeeds(cluster).keySet()) {
@@ -391,12 +406,20 @@ public final class FailoverAgent {
         && timer.isElectionDue(
             cluster,
             highestVotedEpoch,
-            () -> election == null && isBehind.getAsBoolean(),
+            () -> election == null ? countSkippedRounds(isBehind, nowNanos) : 0,
             nowNanos)) {
       advanceElection(transaction, nowNanos);
     } else {
       election = null;
     }
+  }
+
+  /** A member that cannot write ranks behind one that merely lacks writes. */
+  private int countSkippedRounds(BooleanSupplier isBehind, long nowNanos) {
+    if (!ability.canWrite()) {
+      return 2;
+    }
+    return ability.isBackingOff(nowNanos) || isBehind.getAsBoolean() ? 1 : 0;
   }
 
   /** Leads without a group, once no other leader can count on this cluster's grant. */

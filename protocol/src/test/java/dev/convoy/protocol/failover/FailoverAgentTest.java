@@ -122,6 +122,63 @@ class FailoverAgentTest {
     assertThat(listWritable()).containsExactly("west");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderThatCannotWriteYieldsToTheMemberThatCan(boolean isSuccessorBehind) {
+    startGroup(3, 0);
+    regions.get("home").canWrite = false;
+    regions.get("east").canWrite = false;
+    regions.get("west").isBehind = isSuccessorBehind;
+
+    runSeconds(35);
+    assertThat(listWritable()).containsExactly("west");
+    runSeconds(120);
+    assertAllFollow("west", 2);
+  }
+
+  @Test
+  void leaderThatCannotWriteKeepsItsLeaseUnlessAReachableMemberCan() {
+    startGroup(3, 0);
+    regions.get("home").canWrite = false;
+    regions.get("east").canWrite = false;
+    runSeconds(5);
+    isolate("west");
+
+    for (int second = 0; second < 120; second++) {
+      runSeconds(1);
+      assertThat(listWritable()).containsExactly("home");
+    }
+  }
+
+  @Test
+  void leaderThatRecoversBeforeItsLeaseEndsKeepsItsEpoch() {
+    startGroup(3, 0);
+    regions.get("home").canWrite = false;
+    runSeconds(20);
+    regions.get("home").canWrite = true;
+    runSeconds(60);
+
+    assertAllFollow("home", 1);
+  }
+
+  @Test
+  void loadThatStallsEveryLeaderMovesAtGrowingIntervals() {
+    startGroup(3, 0);
+    long epochNumber = 0;
+    for (int second = 0; second < 30 * 60; second++) {
+      regions
+          .values()
+          .forEach(region -> region.canWrite = !Leadership.isLeader(region.getCluster()));
+      runSeconds(1);
+      if (second == 15 * 60) {
+        epochNumber = Epochs.getNumber(regions.get("home").getCluster().getEpoch());
+      }
+    }
+
+    assertThat(Epochs.getNumber(regions.get("home").getCluster().getEpoch()) - epochNumber)
+        .isLessThanOrEqualTo(3);
+  }
+
   @Test
   void losingEitherFollowerNeverStopsTheLeader() {
     startGroup(3, 0);
@@ -532,6 +589,7 @@ class FailoverAgentTest {
     final long clockOffsetNanos = random.nextLong(-1L << 50, 1L << 50);
     FailoverAgent agent;
     boolean isBehind;
+    boolean canWrite = true;
     boolean mergesReports = true;
     boolean nodeAnswersSurveys = true;
     boolean crashesOnNextChange;
@@ -595,6 +653,7 @@ class FailoverAgentTest {
     }
 
     void tick() {
+      agent.recordWriteAbility(canWrite, getNanos());
       commit(transaction -> agent.tick(transaction, getNanos(), () -> isBehind))
           .orElse(List.of())
           .forEach(this::send);

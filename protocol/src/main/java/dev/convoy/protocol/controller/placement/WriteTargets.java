@@ -27,6 +27,7 @@ public final class WriteTargets {
   private long primarySeenAtNanos;
   private volatile long checkedAtNanos;
   private volatile boolean noWritableShard;
+  private boolean hasWorkingShard = true;
 
   public WriteTargets(long nowNanos) {
     primarySeenAtNanos = nowNanos;
@@ -46,14 +47,27 @@ public final class WriteTargets {
     if (hasWritableShard(transaction, /* requiresSample= */ true)) {
       primarySeenAtNanos = nowNanos;
     }
-    noWritableShard =
-        nowNanos - primarySeenAtNanos > ELECTION_TIMEOUT_NANOS
-            || !hasWritableShard(transaction, /* requiresSample= */ false);
+    hasWorkingShard = hasWritableShard(transaction, /* requiresSample= */ false);
+    noWritableShard = nowNanos - primarySeenAtNanos > ELECTION_TIMEOUT_NANOS || !hasWorkingShard;
     checkedAtNanos = nowNanos;
   }
 
   public boolean lacksWritableShard(long nowNanos) {
-    return nowNanos - checkedAtNanos > RESULT_TIMEOUT_NANOS || noWritableShard;
+    return hasResultExpired(nowNanos) || noWritableShard;
+  }
+
+  /**
+   * Returns false only for dead nodes, and for hung or full disks. A slow election of primaries or
+   * a long transaction shows a lack of CPU time, which a failover would make worse.
+   *
+   * @param awaitsCommit whether a delayed commit keeps the controller from checking again
+   */
+  public boolean canWrite(boolean awaitsCommit, long nowNanos) {
+    return hasWorkingShard && !(awaitsCommit && hasResultExpired(nowNanos));
+  }
+
+  private boolean hasResultExpired(long nowNanos) {
+    return nowNanos - checkedAtNanos > RESULT_TIMEOUT_NANOS;
   }
 
   /**

@@ -54,6 +54,20 @@ class WriteTargetsTest {
     assertThat(targets.lacksWritableShard(Duration.ofSeconds(11).toNanos())).isTrue();
   }
 
+  @Test
+  void onlyFailedNodesAndDelayedCommitsJustifyAFailover() {
+    long laterNanos = Duration.ofSeconds(11).toNanos();
+    home.update(transaction -> targets.checkShards(transaction, laterNanos));
+    assertThat(targets.lacksWritableShard(laterNanos)).isTrue();
+    assertThat(targets.canWrite(/* awaitsCommit= */ true, laterNanos)).isTrue();
+    assertThat(targets.canWrite(/* awaitsCommit= */ false, 2 * laterNanos)).isTrue();
+    assertThat(targets.canWrite(/* awaitsCommit= */ true, 2 * laterNanos)).isFalse();
+
+    targets.setLogStalled(primary, true);
+    checkWritable();
+    assertThat(targets.canWrite(/* awaitsCommit= */ false, 0)).isFalse();
+  }
+
   private void fillDisk(String node) {
     home.execute(
         Command.newBuilder()

@@ -136,6 +136,12 @@ final class FailoverDriver {
   }
 
   void tick(Controller controller) {
+    runAgent(controller, /* awaitsCommit= */ false);
+  }
+
+  private void runAgent(Controller controller, boolean awaitsCommit) {
+    getAgent().recordWriteAbility(surveyor.canWrite(awaitsCommit), System.nanoTime());
+    boolean wasYielding = getAgent().isYielding();
     resumedAtNanos = suspensions.getResumedAtNanos();
     getAgent().recordResumption(resumedAtNanos);
     for (int count = renewals.size(); count > 0; count--) {
@@ -146,7 +152,10 @@ final class FailoverDriver {
             System.currentTimeMillis(),
             transaction -> getAgent().tick(transaction, System.nanoTime(), controller::isBehind));
     ClusterState state = controller.getState();
-
+    if (getAgent().isYielding() && !wasYielding) {
+      LOGGER.warn(
+          "no shard can take writes, so this cluster lets its lease expire for a successor");
+    }
     pipeline.releaseOutput(
         state.cluster(),
         RenewalPipeline.isRenewal(getAgent(), requests) && promotionResults.isEmpty(),
@@ -161,7 +170,7 @@ final class FailoverDriver {
   /** Keeps renewing and granting leases while the loop waits for a disk. */
   void tickDuringCommit(Controller controller) {
     if (pipeline.isIndependentOfCommit(controller.getState().cluster())) {
-      tick(controller);
+      runAgent(controller, /* awaitsCommit= */ true);
     }
   }
 

@@ -44,6 +44,11 @@ final class ShardSurveyor {
     return writeTargets.lacksWritableShard(System.nanoTime());
   }
 
+  /** See {@link WriteTargets#canWrite}. */
+  boolean canWrite(boolean awaitsCommit) {
+    return writeTargets.canWrite(awaitsCommit, System.nanoTime());
+  }
+
   /** Collects the samples for lifecycle policies and load balancing. */
   void tick(Controller controller) {
     controller.update(
