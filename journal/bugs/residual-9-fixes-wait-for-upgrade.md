@@ -1,23 +1,32 @@
-# residual-9: several fixes of lost writes and wrong answers take effect only once every node is upgraded
+# residual-9: a node keeps the bugs of its release until it is upgraded, and a few fixes wait for every cluster
 
 Status: open
 
 **This is a limit of the design.** Old nodes run old code, which no later release can change.
 
-Since 0.4.0, only nodes of 0.3.0 can run beside upgraded ones. The cases below are from the upgrade to 0.3.0.
-
 - **Kind.** Lost data and wrong answers. Found by a model's reading of the fixed bugs, and then shown on real processes for one of them.
-- **Conditions.** The feature level is below 3, or a controller of an earlier release leads Raft.
-- **Cause.** Old nodes would misread the new messages and formats. Feature level 3 enables a follower's own branch
-  ([catalog-2](catalog-2-unfollow-then-failover.md)), the waits for a tail ([merge-8](merge-8-two-conditional-writes.md),
-  [merge-6](merge-6-delete-in-unknown-index.md), [history-5](history-5-create-after-deleted-event-lost.md)), tombstones of expiries
-  ([catalogcheck-6](catalogcheck-6-expired-index-returns-without-policy.md)), a point in time's pinned mappings
-  ([search-5](search-5-mapping-change-between-pages.md)), page numbers in scroll ids ([search-7](search-7-scroll-retry-skips-page.md)) and
-  aliases in queries on `_index` ([clients-9](clients-9-index-field-ignores-alias.md)). An old Raft leader grants no catalog leases
-  ([writes-1](writes-1-write-into-deleted-index.md)). It also ignores the new catalog fields, so recheck-1 and the other bugs that they fix stay possible
-  until every controller of every cluster is upgraded.
-- **Seen once.** Beside regions of 034bf420, 193 of 2,934 reads still showed the deleted event of trace-8.
-- **Why no fix is possible.** An old node or controller runs released code. An upgraded node can only refuse what an old one would get wrong, as in
-  [residual-7](residual-7-old-controller-applies-ambiguous-policy.md). Here that means refusing scrolls, writes and failovers, which a rolling upgrade must serve.
-- **Second reading.** A model agrees where an old node takes part. A fix that involves only upgraded nodes could be enabled earlier, so the argument shows that some of these bugs must remain, not each.
+- **Why no fix is possible.** A request that an old node receives and answers passes through no new code. Upgraded nodes could only refuse its connections, which ends the rolling upgrade.
+- **Report.** `GET /_cluster/upgrade` lists each node's level, and the nodes and clusters that hold the feature level back.
+- **What no longer waits.** A model read every `Capability`. These were tested against the feature level although no old node takes part. The first three now need only the nodes of their own cluster (`Upgrades.isActiveLocally`).
+
+  | Fix | Why an old cluster, or a node that returns to its release, is unharmed |
+  |---|---|
+  | `UNINDEXED_VALUES` | Raft replicates the resulting state, not the command. An old node ignores the list, and an old follower does not copy it. If that follower is promoted, the list is lost |
+  | `PLAIN_ID_CHECKS` | It stores nothing. An old primary makes the coordinator retry until it answers 503 |
+  | `REPLACEABLE_REMOVALS` | Only this cluster runs the operation, and the nodes are tested again at the replacement |
+  | `may_have_replayed_ids` of `LATE_TAILS` | An old node ignores the flag, so it is set at every level |
+
+- **What still waits.** Each of these reaches an old node.
+
+  | Capability | What an old node would do |
+  |---|---|
+  | `SEALED_OPERATION_SETS`, the replayed source of `LATE_TAILS` | A follower imports those files and records, and cannot parse them |
+  | `CHANGE_VALUES` | The member that must keep the change is the old one, and the `SKIPPED` keys are unknown to it |
+  | `ADOPTED_SNAPSHOTS` | Any cluster can read the repository. An old one ignores `adopted_catalogs`, and so does a node that returns to 0.4.0 and writes the next catalog. Until then `_erasure` lists the repository |
+  | `RETAINED_TAILS` | The successor decides on the retained copies, and an old one does not ask for them |
+  | `PLACEMENT_VERSIONS` | It changes the node's log, so the node could not return to 0.3.0 although the level is still 3 |
+  | `FROZEN_JOINED_STREAMS`, `LONG_READ_LEASES`, `SHORT_BOOT_WAIT`, `CHECK_ROUNDS` | Followers or other members act on them. Each only saves time, and its absence gives no wrong answer |
+
+  The other capabilities of level 4 are features, which get a clear refusal below it, or optimizations.
+- **Tests of the earlier effect.** `BulkWriteTest.splitNameTakesDeletesOnceItsOwnClusterIsUpgraded`, and the script of [residual-40](residual-40-old-follower-delays-local-fix.md).
 - **Script.** `system-tests/cases/operator/residual_9_fixes_wait_for_upgrade.py` shows [input-6](input-6-compressed-bulk-loses-trailing-events.md) on a node of 0.3.0.

@@ -9,6 +9,6 @@ Status: fixed
   That covers a recovered index, the members of a hidden alias, and a recovered member of an alias ([rejoin-3](rejoin-3-versioned-delete-misses-alias-of-tail.md)).
 - **Creates stay.** A create of such an id gets 201, as it does while a tail is outstanding. Both documents are kept, and an operator needs creates to copy the recovered documents without overwriting later ones.
 - **Rejected.** *Refusing every delete of the name* stops a sink at ids that only the visible index has. *Deleting in both parts* would let the correction of a copy destroy its original.
-- **Cost.** One more round trip for those writes to a split name. A client that retries one stalls until the split is resolved. Below feature level 5 all of them get 503, because a primary of 0.4.0 answers no check in a plain index.
+- **Cost.** One more round trip for those writes to a split name. A client that retries one stalls until the split is resolved. While the cluster has an older node, all of them get 503, because a primary of 0.4.0 answers no check in a plain index.
 - **Not covered.** A delete that was acknowledged before the merge split the name.
 - **Tests.** `BulkWriteTest`, `SplitNamesTest`, and `system-tests/cases/catalog/split_1_delete_misses_recovered_document.py`

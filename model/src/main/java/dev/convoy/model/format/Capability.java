@@ -4,7 +4,8 @@ import dev.convoy.model.proto.ClusterInfo;
 
 /**
  * A format or rule that a node of an earlier release would misread or ignore. Test it once, where
- * the format is encoded or the request is admitted. Readers accept it at every level.
+ * the format is encoded or the request is admitted. Readers accept it at every level. One that no
+ * other cluster can misread need only await its own nodes; see {@code Upgrades}.
  */
 public enum Capability {
   /** Placements have a {@code created_version}, which their copies record in the log. */
@@ -71,7 +72,7 @@ public enum Capability {
   /** A request carries the ids once that a node must check in several generations. */
   SHARED_ID_CHECKS(FeatureLevel.CAPABILITIES),
 
-  /** Generations have {@code may_have_replayed_ids}, and lifetimes a replayed source. */
+  /** Lifetimes have a replayed source. */
   LATE_TAILS(FeatureLevel.CAPABILITIES),
 
   /** A generation that has only inherited {@code stream_was_local} can be frozen. */
@@ -97,6 +98,10 @@ public enum Capability {
 
   Capability(FeatureLevel level) {
     this.level = level;
+  }
+
+  public FeatureLevel getLevel() {
+    return level;
   }
 
   /** Returns whether every node of every cluster connected to {@code cluster} supports this. */

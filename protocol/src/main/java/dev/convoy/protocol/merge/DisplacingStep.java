@@ -59,7 +59,7 @@ final class DisplacingStep<T> {
   private void recordUnindexedPaths(Set<String> paths, MergeHost.Continuation next)
       throws IOException {
     Command command =
-        UnindexedPaths.findMissingCommand(host.getState().cluster(), shardId.indexUuid(), paths);
+        UnindexedPaths.findMissingCommand(host.getState(), shardId.indexUuid(), paths);
     if (command == null) {
       next.run();
     } else {

@@ -176,8 +176,7 @@ final class OrphanedRemovals {
         System.Logger.Level.ERROR,
         "the events %s were removed from [%s] as duplicates, and no cluster has their remaining copies; send them again"
             .formatted(ids, index.getName()));
-    Command command =
-        UnindexedPaths.findMissingCommand(state.cluster(), index.getUuid(), Set.of(""));
+    Command command = UnindexedPaths.findMissingCommand(state, index.getUuid(), Set.of(""));
     if (command == null) {
       next.run();
     } else {

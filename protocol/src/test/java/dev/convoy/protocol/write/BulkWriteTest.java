@@ -124,6 +124,16 @@ class BulkWriteTest implements WriteHost {
   }
 
   @Test
+  void splitNameTakesDeletesOnceItsOwnClusterIsUpgraded() {
+    splitOrders(FeatureLevel.CAPABILITIES);
+    snapshot.getNodesBuilder(0).setSupportedFeatureLevel(FeatureLevel.CORRECTIONS.getNumber());
+
+    startBulk(createItem(DELETE, "orders", "a"));
+
+    assertThat(sentWrites.getLast().write.shardId().indexUuid()).isEqualTo(4);
+  }
+
+  @Test
   void deleteOfASplitNameWaitsForTheTailOfTheOtherPart() {
     splitOrders(FeatureLevel.CORRECTIONS).setIncomplete(true);
     BulkItem delete = createItem(DELETE, "orders", "a");

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller.leadership;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.ClusterInfo;
@@ -43,6 +44,16 @@ public final class Upgrades {
     return request
         .setClusterUuid(state.cluster().getUuid())
         .setSupportedFeatureLevel(getSupportedLevel(state));
+  }
+
+  /**
+   * Returns whether every node of this cluster supports {@code capability}, even if another cluster
+   * holds the level back. Only for one that is harmless to such a cluster, and to a node that
+   * returns to its earlier release. Below that level, it takes time in the number of nodes.
+   */
+  public static boolean isActiveLocally(ClusterState state, Capability capability) {
+    return capability.isActive(state.cluster())
+        || getSupportedLevel(state) >= capability.getLevel().getNumber();
   }
 
   public static int getSupportedLevel(NodeInfo node) {

@@ -1,6 +1,5 @@
 package dev.convoy.protocol.controller.merge;
 
-import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
@@ -101,9 +100,7 @@ public final class TailSources {
   /** Makes the removal of duplicates look up the generated ids of a backing index too. */
   static void markReplayedIds(Transaction transaction, long indexUuid) {
     IndexInfo index = transaction.getIndex(indexUuid);
-    if (!index.getStream().isEmpty()
-        && !index.getMayHaveReplayedIds()
-        && Capability.LATE_TAILS.isActive(transaction.getCluster())) {
+    if (!index.getStream().isEmpty() && !index.getMayHaveReplayedIds()) {
       transaction.putIndex(index.toBuilder().setMayHaveReplayedIds(true).build());
     }
   }

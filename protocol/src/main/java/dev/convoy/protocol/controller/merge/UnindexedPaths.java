@@ -11,6 +11,7 @@ import dev.convoy.model.proto.UnindexedValues;
 import dev.convoy.protocol.controller.catalog.FieldTypeConflicts;
 import dev.convoy.protocol.controller.following.Following;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.Upgrades;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,10 +34,10 @@ public final class UnindexedPaths {
 
   /** Returns the command that adds {@code paths} to an index's entry, or null if none is needed. */
   public static @Nullable Command findMissingCommand(
-      ClusterInfo cluster, long indexUuid, Set<String> paths) {
-    Set<String> recorded = listPaths(cluster, indexUuid);
+      ClusterState state, long indexUuid, Set<String> paths) {
+    Set<String> recorded = listPaths(state.cluster(), indexUuid);
     Set<String> united = unitePaths(recorded, paths);
-    return united.equals(recorded) || !Capability.UNINDEXED_VALUES.isActive(cluster)
+    return united.equals(recorded) || !Upgrades.isActiveLocally(state, Capability.UNINDEXED_VALUES)
         ? null
         : Command.newBuilder()
             .setRecordUnindexedValues(
@@ -78,7 +79,7 @@ public final class UnindexedPaths {
     if (!mergedJson.equals(remote.getMappingJson())) {
       Command command =
           findMissingCommand(
-              transaction.getCluster(),
+              transaction.getState(),
               indexUuid,
               FieldTypeConflicts.listConflictingPaths(mergedJson, remote.getMappingJson()));
       if (command != null) {

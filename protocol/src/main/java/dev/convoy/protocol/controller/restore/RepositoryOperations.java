@@ -12,6 +12,7 @@ import dev.convoy.model.proto.SnapshotPolicy;
 import dev.convoy.model.proto.SnapshotRemoval;
 import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.StartOperation;
+import dev.convoy.protocol.controller.leadership.Upgrades;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.controller.state.RunningClock;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -58,7 +59,7 @@ public final class RepositoryOperations {
       return "";
     }
     long firstNumber = transaction.getPendingVersion();
-    if (running.getHasStoredCatalog()) {
+    if (isReplaceable(transaction, running)) {
       updated.setLastFailure(describeOutcome(running, running.getFailure())).clearOperation();
       // The new operation counts as a later attempt, and therefore ends with a scan for garbage.
       firstNumber = running.getNumber();
@@ -140,7 +141,7 @@ public final class RepositoryOperations {
           transaction.putRepository(updated.build());
         }
       }
-      if ((!repository.hasOperation() || repository.getOperation().getHasStoredCatalog())
+      if ((!repository.hasOperation() || isReplaceable(transaction, repository.getOperation()))
           && !listWorkers(transaction).isEmpty()) {
         repository.getPoliciesMap().entrySet().stream()
             .filter(
@@ -243,6 +244,12 @@ public final class RepositoryOperations {
     }
   }
 
+  /** A node that has returned to 0.4.0 would write a catalog above that of the replacement. */
+  private static boolean isReplaceable(Transaction transaction, RepositoryOperation operation) {
+    return operation.getHasStoredCatalog()
+        && Upgrades.isActiveLocally(transaction.getState(), Capability.REPLACEABLE_REMOVALS);
+  }
+
   /** A removal is repeated until it succeeds, because it may have taken effect in part. */
   private static void recordFailure(
       Transaction transaction,
@@ -256,7 +263,7 @@ public final class RepositoryOperations {
           .setSnapshotCount(Math.max(repository.getSnapshotCount(), failure.getSnapshotCount()));
       if (operation.hasRemoval()
           && RepositoryRules.getAttemptNumber(failure.getCatalogKey()) == operation.getNumber()
-          && Capability.REPLACEABLE_REMOVALS.isActive(transaction.getCluster())) {
+          && Upgrades.isActiveLocally(transaction.getState(), Capability.REPLACEABLE_REMOVALS)) {
         operation.setHasStoredCatalog(true);
       }
     }

@@ -64,9 +64,7 @@ public final class RestoredIndices {
       transaction.removeDetachedIndex(index.getUuid());
       Command unindexed =
           UnindexedPaths.findMissingCommand(
-              transaction.getCluster(),
-              index.getUuid(),
-              Set.copyOf(target.getUnindexedPathsList()));
+              transaction.getState(), index.getUuid(), Set.copyOf(target.getUnindexedPathsList()));
       if (unindexed != null) {
         UnindexedPaths.record(transaction, unindexed.getRecordUnindexedValues());
       }

@@ -11,6 +11,7 @@ import dev.convoy.protocol.controller.following.AbandonedTails;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.Upgrades;
 import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -85,8 +86,9 @@ public final class FailoverEndpoints {
   /** A restricted follower consents to what its leader lacks, so it needs the current leader. */
   private CompletableFuture<RestResponse> acceptLoss(RestRequest request) {
     if (request.getBoolean("unindexed_values", false)) {
-      if (!Capability.UNINDEXED_VALUES.isActive(metadata.getState().cluster())) {
-        throw ConvoyException.illegalArgument("[unindexed_values] needs feature level 5");
+      if (!Upgrades.isActiveLocally(metadata.getState(), Capability.UNINDEXED_VALUES)) {
+        throw ConvoyException.illegalArgument(
+            "[unindexed_values] needs release 0.4.1 on every node of this cluster");
       }
       return CatalogEndpoints.submitCommands(
           metadata, List.of(Command.newBuilder().setAcceptUnindexedValues(true)));
