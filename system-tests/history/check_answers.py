@@ -10,20 +10,19 @@ import concurrent.futures
 import contextlib
 import copy
 import json
-import math
 import multiprocessing
 import pathlib
 import sys
 import time
 import traceback
 
-from check_linearizability import WINDOW_SECONDS
+import library_path  # noqa: F401
 from clients import create_targets
 from fault_schedule import DISK_FAULTS, NODE_FAULTS, RECOVERY_TIMEOUT_SECONDS, REGION_FAULTS, FaultSchedule
 from search_model import compute_values, find_differences
 from sole_writers import WRITE_DEADLINE_SECONDS, StreamWriter, UnsearchedWriter, VersionedWriter
+from upgrade_schedule import UpgradeSchedule, use_old_release
 
-import common
 from common import call_api, is_writable, log_message, send_request, start_cluster, wait_until
 from snapshots import register_repository, restore_target
 
@@ -32,7 +31,7 @@ WRITERS = {"stream-basic": (StreamWriter, False), "stream-basic2": (StreamWriter
            "stream-unsearched": (UnsearchedWriter, False), "versioned-a": (VersionedWriter, True), "versioned-b": (VersionedWriter, True)}
 INDEX_FAULTS = ("undelete", "restore_snapshot")
 CLOCK_TOLERANCE_SECONDS = 0.002
-MIN_WRITE_COUNT = 5
+MIN_WRITE_COUNT, WINDOW_SECONDS = 5, 60
 
 
 def parse_arguments():
@@ -45,7 +44,7 @@ def parse_arguments():
     parser.add_argument("--seconds", type=int, default=180)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", nargs="+", choices=("none", *NODE_FAULTS, *REGION_FAULTS, *DISK_FAULTS, *INDEX_FAULTS))
-    parser.add_argument("--upgrade", action="store_true", help="start on $CONVOY_LEVEL_3_RELEASE, as check_rolling_upgrade.py does")
+    parser.add_argument("--upgrade", metavar="LAUNCHER", help="start on this earlier release, and upgrade one node before each fault")
     return parser.parse_args()
 
 
@@ -142,11 +141,10 @@ def create_schedule(base_class, cluster, nodes, seed, writers):
 
         def restore_in_tail(self, leader, repository, snapshot):
             """Restores on a leader that has just been cut off, so that its successor gets the result by a merge."""
-            self.periods[-1]["end"] = time.monotonic()
             self.run_commands([("partition", leader, region) for region in self.regions if region != leader])
             restore_target(cluster.get_port(leader), repository, snapshot)
             self.replace_leader(leader, None)
-            self.periods.append({"leader": self.wait_for_convergence("*"), "start": time.monotonic(), "end": math.inf})
+            self.wait_for_convergence("*")
 
     schedule = IndexRestoreSchedule(cluster, nodes, seed)
     schedule.suspend_writes = lambda: suspend_writers(writers)
@@ -157,9 +155,8 @@ def record_history(arguments):
     arguments.record_directory.mkdir(parents=True)
     schedule_class = FaultSchedule
     if arguments.upgrade:
-        # The import needs $CONVOY_LEVEL_3_RELEASE.
-        from check_rolling_upgrade import MixedCluster, UpgradeSchedule
-        common.Cluster, schedule_class = MixedCluster, UpgradeSchedule
+        use_old_release(arguments.upgrade)
+        schedule_class = UpgradeSchedule
     with start_cluster(arguments.regions, arguments.nodes) as cluster:
         print("cluster directory:", cluster.directory, flush=True)
         nodes = [{"name": node["name"], "region": node["name"].split("-")[0], "port": cluster.get_port(node["name"])}

@@ -75,7 +75,7 @@ class Workload:
 
     def select_leader_port(self):
         """Sometimes returns another region's port, so that a successor gets writes before the regions converge."""
-        leader = self.schedule.periods[-1]["leader"]
+        leader = self.schedule.leader
         return random.choice([node for node in self.nodes if node["region"] == leader or random.random() < 0.4])["port"]
 
     def create_events(self):

@@ -1,198 +1,205 @@
-"""Concurrent clients that contend for a few ids, and record each request with its response.
+"""Sends requests to the nodes of a cluster, and writes them with their responses to a record. Times are of the monotonic clock."""
+from __future__ import annotations
 
-A key group is three ids in one index or stream. It belongs to one process, so each process's record can be checked alone.
-Every write but an event's create stores a unique serial in the field `serial`. Times are of the system's monotonic clock.
-"""
+import collections
+import contextlib
+import http.client
 import itertools
 import json
 import random
 import threading
 import time
+from collections.abc import Iterator
+from typing import Any, TextIO, TypedDict
+from urllib.parse import quote
 
-from common import call_api, send_request
+from common import Cluster, call_api
+from record import Entry, get_region
 
-BASE_MILLIS = 1799020800000
 CLIENT_TIMEOUT_SECONDS = 25
-THREAD_COUNT = 10
-MAX_UNKNOWN_COUNT = 5
+BASE_MILLIS = 1799020800000
+MAX_PENDING_REQUESTS = 24
+# A number whose spelling a parser would change. It replaces the string "RAW" in a source.
+RAW_NUMBER = "1.10"
 SHARED_TARGETS = ("doc-main", "doc-wide", "ev-main", "ev-wide")
-COMPACTION_SETTINGS = {"index.compaction.seal_delay": "2s", "index.compaction.erasure_delay": "6s", "index.retention_lease.period": "8s"}
+MAPPINGS = {"properties": {"@timestamp": {"type": "date"}, "raw": {"type": "double"}, "p": {"enabled": False},
+                           **{name: {"type": "keyword"} for name in ("group", "key", "marker")},
+                           **{name: {"type": "long"} for name in ("serial", "bucket", "a", "b")}}}
+ITEM_PARAMETERS = ("_index", "version", "version_type", "if_seq_no", "if_primary_term")
+RESULT_FIELDS = ("status", "result", "_index", "_version", "_seq_no", "_primary_term", "_forwarded_to")
 
 
-def create_targets(port, settings):
-    properties = {"@timestamp": {"type": "date"}, "group": {"type": "keyword"}, "key": {"type": "keyword"},
-                  **{name: {"type": "long"} for name in ("serial", "a", "b")}}
+class Node(TypedDict):
+    name: str
+    region: str
+    port: int
+
+
+def list_nodes(cluster: Cluster) -> list[Node]:
+    return [Node(name=node["name"], region=node["name"].split("-")[0], port=cluster.get_port(node["name"])) for node in cluster.list_nodes()]
+
+
+def put_template(port: int, patterns: list[str], shard_count: int, settings: Entry, is_stream: bool = False) -> None:
+    call_api(port, "PUT", f"/_index_template/{patterns[0].strip('*')}-template", {
+        "index_patterns": patterns, "priority": len(patterns[0]), **({"data_stream": {}} if is_stream else {}),
+        "template": {"settings": {"number_of_shards": shard_count, **settings}, "mappings": MAPPINGS}})
+
+
+def get_target_path(target: str) -> str:
+    return ("/_data_stream/" if target.startswith("ev") else "/") + target
+
+
+def create_targets(port: int, settings: Entry) -> None:
     for prefix in ("doc-", "doc-wide", "ev-", "ev-wide"):
-        call_api(port, "PUT", f"/_index_template/{prefix}template", {
-            "index_patterns": [prefix + "*"], "priority": len(prefix), **({"data_stream": {}} if prefix.startswith("ev") else {}),
-            "template": {"settings": {"number_of_shards": 2 if "wide" in prefix else 1, **settings},
-                         "mappings": {"properties": properties}}})
+        put_template(port, [prefix + "*"], 2 if "wide" in prefix else 1, settings, prefix.startswith("ev"))
     for target in SHARED_TARGETS:
         call_api(port, "PUT", get_target_path(target))
 
 
-def get_target_path(target):
-    return ("/_data_stream/" if target.startswith("ev") else "/") + target
+class Recorder:
+    def __init__(self, nodes: list[Node], record_file: TextIO) -> None:
+        self.ports, self.record_file = {node["name"]: node["port"] for node in nodes}, record_file
+        self.region_count = len({node["region"] for node in nodes})
+        self.condition, self.serials = threading.Condition(), itertools.count(1)
+        self.pending_counts: collections.Counter[str] = collections.Counter()
+        self.refusal_times: dict[str, float] = collections.defaultdict(float)
+        self.writer_count, self.is_suspended = 0, False
+        # The fault schedule sets these. No client selects a node of `excluded_region`, which leads itself.
+        self.leader, self.isolated_region, self.excluded_region, self.feature_level = "home", "", "", 0
+        self.is_failing_over, self.is_tail_unannounced = False, False
 
-
-class KeyGroup:
-    def __init__(self, name, target, owns_target):
-        self.name, self.target, self.owns_target = name, target, owns_target
-        self.is_stream = target.startswith("ev")
-        self.keys = [f"{name}-{number}" for number in range(3)]
-        self.timestamp = BASE_MILLIS + int(time.monotonic() * 1000) + random.choice([0, 0, random.randrange(-10**10, 10**10)])
-        self.last_results, self.last_token, self.unknown_count = {}, None, 0
-
-
-class Clients:
-    def __init__(self, name, nodes, record_file, is_sparse):
-        self.name, self.nodes, self.record_file, self.is_sparse = name, nodes, record_file, is_sparse
-        self.serials, self.lock = itertools.count(1), threading.Lock()
-        self.pending_counts = {node["name"]: 0 for node in nodes}
-        self.groups, self.refusal_times, self.was_write_answered = [], {}, True
-
-    def send_recorded(self, node, method, path, body=None):
-        """Returns the exchange, which the caller passes to add_entry."""
-        with self.lock:
-            self.pending_counts[node["name"]] += 1
-        start = time.monotonic()
-        status, response = send_request(node["port"], method, path, body, CLIENT_TIMEOUT_SECONDS)
-        end = time.monotonic()
-        if status == -1:
-            self.refusal_times[node["name"]] = end
-        with self.lock:
-            self.pending_counts[node["name"]] -= 1
-        return {"node": node["name"], "start": start, "end": end, "method": method, "path": path, "body": body, "status": status,
-                "response": response}
-
-    def add_entry(self, kind, group, exchange, **fields):
-        entry = {"number": next(self.serials), "kind": kind, "group": group.name, "target": group.target, "keys": group.keys,
-                 **exchange, **fields}
-        with self.lock:
+    def add_entry(self, kind: str, **fields: Any) -> Entry:
+        entry = {"number": next(self.serials), "kind": kind, **fields}
+        with self.condition:
             self.record_file.write(json.dumps(entry) + "\n")
         return entry
 
-    def select_node(self):
+    @contextlib.contextmanager
+    def begin_write(self) -> Iterator[None]:
+        """Waits while writes are suspended."""
+        with self.condition:
+            self.condition.wait_for(lambda: not self.is_suspended)
+            self.writer_count += 1
+        try:
+            yield
+        finally:
+            with self.condition:
+                self.writer_count -= 1
+                self.condition.notify_all()
+
+    @contextlib.contextmanager
+    def suspend_writes(self) -> Iterator[None]:
+        """Waits for the running writes, and blocks further ones."""
+        with self.condition:
+            self.is_suspended = True
+            self.condition.wait_for(lambda: not self.writer_count)
+        try:
+            yield
+        finally:
+            with self.condition:
+                self.is_suspended = False
+                self.condition.notify_all()
+
+    def select_node(self, region: str = "") -> str:
         """Limits the requests per node, so that a paused node does not block every thread."""
-        return random.choice([node for node in self.nodes if self.pending_counts[node["name"]] <= THREAD_COUNT / len(self.nodes)
-                              and self.refusal_times.get(node["name"], 0) < time.monotonic() - 0.2] or self.nodes)
+        names = [name for name in self.ports if name.startswith(region)]
+        names = [name for name in names if name.split("-")[0] != self.excluded_region] or (
+            [name for name in self.ports if name.split("-")[0] != self.excluded_region])
+        return random.choice([name for name in names if self.pending_counts[name] <= MAX_PENDING_REQUESTS / len(self.ports)
+                              and self.refusal_times[name] < time.monotonic() - 0.3] or names)
 
-    def select_group(self):
-        """Keeps the groups during an outage, so that writes on both sides of it contend, until the newest takes no more writes."""
-        may_create = self.was_write_answered or self.groups[-1].unknown_count >= MAX_UNKNOWN_COUNT
-        if not self.groups or may_create and random.random() < (0.04 if self.is_sparse else 0.02):
-            name = f"{self.name}g{next(self.serials)}"
-            suffix = random.choice(["", "", "", f"-rare{random.randrange(6)}", f"-{name}" if random.random() < 0.3 else ""])
-            self.groups.append(KeyGroup(name, random.choice(SHARED_TARGETS) + suffix, name in suffix))
-        return random.choice(self.groups[-random.choice([10, 50, 50] if self.is_sparse else [1, 1, 1, 3, 30, 1000]):])
+    def select_freshness(self, node: str, last_write: Entry | None) -> Entry:
+        """Returns the fields of a read's entry. `follows` numbers the write that the read must show."""
+        choices: list[Entry] = [{"parameters": ""}, {"parameters": "preference=_local"}, {"parameters": "max_staleness=0", "max_staleness_ms": 0},
+                                {"parameters": "max_staleness=300ms&preference=_local", "max_staleness_ms": 300}]
+        if last_write and last_write.get("token"):
+            if last_write["has_refresh"] and get_region(last_write) == node.split("-")[0] and random.random() < 0.7:
+                return {"parameters": "preference=_local"}
+            choices += [{"parameters": f"min_checkpoint={quote(last_write['token'])}&preference=_local", "follows": last_write["number"]}] * 2
+        return dict(random.choice(choices))
 
-    def create_operation(self, group):
-        key, serial = random.choice(group.keys), next(self.serials)
-        last_result, last_serial = group.last_results.get(key, (None, None))
-        actions = ["create", "create", "delete", "update", "noop"] + ([] if group.is_stream else ["index", "upsert"])
-        action = "create" if group.is_stream and not last_result else random.choice(actions)
-        operation = {"action": action, "metadata": {"_id": key}, "values": {"serial": serial, random.choice("ab"): serial}}
-        if group.is_stream and action == "create":
-            operation["values"] = {"serial": 0}
-        elif group.is_stream:
-            operation["metadata"]["_index"] = last_result["_index"]
-        # A re-created index repeats sequence numbers, so a condition would not identify a version there.
-        if action in ("index", "update", "delete") and last_serial and not group.owns_target and random.random() < 0.5:
-            operation["metadata"].update(if_seq_no=last_result["_seq_no"], if_primary_term=last_result["_primary_term"])
-            operation["expected_serial"] = last_serial
-        return operation
+    def send_request(self, node: str, method: str, path: str, body: Any = None, timeout: float = CLIENT_TIMEOUT_SECONDS) -> tuple[Entry, Entry]:
+        """Returns the exchange and the response, in which fractions keep their spelling. Status 0 is a timeout or reset, -1 a refusal."""
+        connection = http.client.HTTPConnection("127.0.0.1", self.ports[node], timeout=timeout)
+        exchange: Entry = {"node": node, "start": time.monotonic()}
+        response: Entry = {}
+        with self.condition:
+            self.pending_counts[node] += 1
+        try:
+            connection.request(method, path, body if body is None or isinstance(body, str) else json.dumps(body), {"Content-Type": "application/json"})
+            answer = connection.getresponse()
+            response = json.loads(answer.read() or "{}", parse_float=str)
+            exchange["status"] = answer.status
+            if "_checkpoint" in response and answer.getheader("X-Convoy-Checkpoint") == response["_checkpoint"]:
+                exchange["token"] = response["_checkpoint"]
+            if isinstance(response.get("error"), dict):
+                exchange.update(error=response["error"].get("type"), reason=str(response["error"].get("reason"))[:300])
+        except ConnectionRefusedError:
+            exchange["status"], self.refusal_times[node] = -1, time.monotonic()
+        except (OSError, http.client.HTTPException, ValueError):
+            exchange["status"] = 0
+        finally:
+            connection.close()
+            with self.condition:
+                self.pending_counts[node] -= 1
+        exchange["end"] = time.monotonic()
+        if exchange["status"] == 500:
+            self.add_entry("server_error", path=path, **exchange)
+        return exchange, response
 
-    def send_write(self, group):
-        operations, lines = [self.create_operation(group) for _ in range(random.choice([1, 1, 2, 4]))], []
-        for operation in operations:
-            action, metadata = operation["action"], operation["metadata"]
-            source = {"@timestamp": group.timestamp, "group": group.name, "key": metadata["_id"]}
-            if action != "noop":
-                source.update(operation["values"])
-                if operation["values"]["serial"] and random.random() < 0.05:
-                    source[f"dynamic{int(time.monotonic() / 3)}"] = 1
-            if action in ("update", "upsert", "noop"):
-                lines += [{"update": metadata}, {"doc": source, "doc_as_upsert": action == "upsert"}]
-            else:
-                lines += [{action: metadata}] + ([] if action == "delete" else [source])
-        has_refresh = random.random() < 0.04
-        path = f"/{group.target}/_bulk?timeout={random.choice(['200ms', '1s', '4s', '12s'])}&refresh={str(has_refresh).lower()}"
-        exchange = self.send_recorded(self.select_node(), "POST", path, "".join(json.dumps(line) + "\n" for line in lines))
-        entry = self.add_entry("write", group, exchange, operations=operations, has_refresh=has_refresh)
-        results = [next(iter(item.values())) for item in entry["response"].get("items", [])]
-        group.unknown_count += any(status == 0 or status >= 500 for status in [entry["status"], *(item["status"] for item in results)])
-        for operation, result in zip(operations, results):
-            if result.get("result") in ("created", "updated"):
-                group.last_results[result["_id"]] = (result, operation["values"]["serial"])
-        self.was_write_answered = bool(results)
-        if results:
-            group.last_token = (entry["response"]["_checkpoint"], entry["number"])
+    def send_bulk(self, workload: str, target: str, items: list[Entry], node: str | None = None, parameters: str = "", **fields: Any) -> Entry:
+        lines = []
+        for item in items:
+            action = item["action"]
+            metadata = {**{name: item[name] for name in ITEM_PARAMETERS if name in item}, **({"_id": item["id"]} if "id" in item else {})}
+            lines.append({"update" if action == "upsert" else action: metadata})
+            if action != "delete":
+                lines.append({"doc": item["source"], "doc_as_upsert": action == "upsert"} if action in ("update", "upsert") else item["source"])
+        body = "".join(json.dumps(line) + "\n" for line in lines).replace('"RAW"', RAW_NUMBER)
+        has_refresh = workload != "merge" and random.random() < 0.04
+        parameters = parameters or "timeout=" + random.choice(["200ms", "1s", "1s", "3s", "3s", "12s"])
+        exchange, response = self.send_request(node or self.select_node(), "POST", f"/{target}/_bulk?refresh={str(has_refresh).lower()}&{parameters}", body)
+        results = []
+        for answer in (next(iter(item.values())) for item in response.get("items", [])):
+            result = {name: answer[name] for name in RESULT_FIELDS if name in answer}
+            results.append({**result, "error": answer["error"]["type"], "reason": answer["error"]["reason"][:200]} if "error" in answer else result)
+        results = results or [{"status": exchange["status"], "error": exchange.get("error")}] * len(items)
+        return self.add_entry("write", workload=workload, target=target, items=items, results=results, has_refresh=has_refresh, **exchange, **fields)
 
-    def delete_by_query(self, group):
-        key = random.choice(group.keys)
-        exchange = self.send_recorded(self.select_node(), "POST", f"/{group.target}/_delete_by_query?timeout=3s",
-                                      {"query": {"term": {"key": key}}})
-        group.unknown_count += exchange["status"] == 0 or exchange["status"] >= 500
-        self.add_entry("delete_by_query", group, exchange, keys=[key])
+    def search_documents(self, node: str, target: str, body: Entry, fields: Entry, is_scroll: bool = False) -> tuple[Entry, list[Entry]]:
+        """Returns the response and the hits of all pages. Adds the exchange and the response's metadata to `fields`."""
+        exchange, response = self.send_request(node, "POST", f"/{target}/_search?timeout=5s&{'scroll=30s&' * is_scroll}{fields['parameters']}", body)
+        fields.update(exchange, **extract_read_metadata(response))
+        if is_scroll and exchange["status"] == 200:
+            return response, self.read_pages(get_region(exchange), response, fields)
+        return response, response.get("hits", {}).get("hits", [])
 
-    def delete_target(self, group):
-        exchange = self.send_recorded(self.select_node(), "DELETE", get_target_path(group.target))
-        group.unknown_count += exchange["status"] == 0 or exchange["status"] >= 500
-        self.add_entry("delete_target", group, exchange)
+    def read_pages(self, region: str, first: Entry, fields: Entry) -> list[Entry]:
+        """Reads a scroll to its end. Repeats pages at random and after errors, but never the first id (search-13)."""
+        hits, scroll_id, is_first_id, problems = list(first["hits"]["hits"]), first["_scroll_id"], True, []
+        fields.update(is_unfinished=True, page_problems=problems)
+        for _ in range(60):
+            # A timeout of 2 ms imitates a lost response.
+            timeouts = ([] if is_first_id else random.choice([[0.002], [], [CLIENT_TIMEOUT_SECONDS]])) + [CLIENT_TIMEOUT_SECONDS]
+            answers = [self.send_request(self.select_node(region), "POST", "/_search/scroll", {"scroll": "30s", "scroll_id": scroll_id}, timeout)
+                       for timeout in timeouts]
+            pages = [response for exchange, response in answers if exchange["status"] == 200]
+            if any(page["hits"]["hits"] != pages[0]["hits"]["hits"] for page in pages):
+                problems.append("a repeated scroll id returned another page")
+            problems += [f"the latest scroll id got 400 {exchange.get('reason')}" for exchange, _ in answers if exchange["status"] == 400]
+            if not pages and (is_first_id or answers[-1][0]["status"] in (400, 404)):
+                break
+            if pages and not pages[0]["hits"]["hits"]:
+                fields["is_unfinished"] = False
+                break
+            if pages:
+                hits += pages[0]["hits"]["hits"]
+                scroll_id, is_first_id = pages[0]["_scroll_id"], False
+        self.send_request(self.select_node(region), "DELETE", "/_search/scroll", {"scroll_id": scroll_id})
+        return hits
 
-    def send_read(self, group):
-        token, token_entry = group.last_token or (None, None)
-        parameters = random.choice(["", "", "preference=_local", "max_staleness=0", "max_staleness=300ms",
-                                    f"min_checkpoint={token}&preference=_local" if token else ""])
-        fields = {"token_entry": token_entry} if "min_checkpoint" in parameters else {}
-        kind = random.choice(["get"] * (0 if group.is_stream else 9) + ["search"] * 8 + ["count", "aggregation"] * 3 + ["scroll"])
-        keys = [random.choice(group.keys)] if kind == "count" else group.keys
-        filters = [random.choice([{"terms": {"key": keys}}, {"ids": {"values": keys}},
-                                  {"term": {"key": keys[0]} if kind == "count" else {"group": group.name}}])]
-        if random.random() < 0.3:
-            filters.append({"range": {"@timestamp": {"gte": group.timestamp, "lte": group.timestamp}}})
-        body, endpoint = {"query": {"bool": {"filter": filters}}}, "_search?timeout=3s&"
-        if kind == "get":
-            body, endpoint = {"ids": keys}, "_mget?"
-        elif kind == "count":
-            endpoint = "_count?"
-        elif kind == "aggregation":
-            body.update(size=0, aggs={"keys": {"terms": {"field": "key"}, "aggs": {
-                name: {"max": {"field": name}} for name in ("serial", "a", "b")}}})
-        else:
-            body["sort"] = random.choice(["_doc", "_score", {"@timestamp": "desc"}, "serial"])
-        node = self.select_node()
-        if kind == "scroll":
-            body["size"], endpoint = 1, "_search?scroll=10s&"
-        exchange = self.send_recorded(node, "POST", f"/{group.target}/{endpoint}{parameters}", body)
-        if kind == "scroll" and exchange["status"] == 200:
-            fields["pages"] = self.read_pages(node["region"], exchange)
-        self.add_entry(kind, group, exchange, keys=keys, **fields)
 
-    def read_pages(self, region, page):
-        nodes, pages, scroll_id = [node for node in self.nodes if node["region"] == region], [], page["response"]["_scroll_id"]
-        while len(pages) < 8 and page["status"] == 200 and page["response"]["hits"]["hits"]:
-            page = self.send_recorded(random.choice(nodes), "POST", "/_search/scroll", {"scroll": "10s", "scroll_id": scroll_id})
-            scroll_id = page["response"].get("_scroll_id", scroll_id)
-            pages.append(page)
-        self.send_recorded(random.choice(nodes), "DELETE", "/_search/scroll", {"scroll_id": scroll_id})
-        return pages
-
-    def send_requests(self, stop_event):
-        while not stop_event.is_set():
-            time.sleep(random.uniform(0, 0.02))
-            group, choice = self.select_group(), random.random()
-            if choice < 0.55 or group.unknown_count >= MAX_UNKNOWN_COUNT:
-                self.send_read(group)
-            elif choice < 0.57:
-                self.delete_by_query(group)
-            elif choice < 0.63 and group.owns_target:
-                self.delete_target(group)
-            else:
-                self.send_write(group)
-
-    def read_final_state(self, node):
-        for group in self.groups:
-            path = f"/{group.target}/_search?max_staleness=2s&preference=_local&ignore_unavailable=true"
-            exchange = self.send_recorded(node, "POST", path, {"query": {"term": {"group": group.name}}})
-            self.add_entry("search", group, exchange, is_final=True)
+def extract_read_metadata(response: Entry) -> Entry:
+    return {"freshness": response.get("_freshness") or response.get("error", {}).get("_freshness"),
+            "failed_shard_count": response.get("_shards", {}).get("failed"),
+            **({"total": response["hits"]["total"]["value"]} if "hits" in response else {})}

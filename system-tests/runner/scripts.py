@@ -16,6 +16,10 @@ TIMEOUT_SECONDS = 1200
 RACY_MARKER = "This case depends on timing."
 # These scripts depend on the speed or the memory use of fully compiled code.
 PLAIN_JVM_DIRECTORIES = ("memory", "overload", "stalls")
+HISTORY_ARGUMENTS = {
+    "check_power_loss": "--nodes 1 --seconds 40 --seed 1",
+    "check_linearizability": "{record} --regions 1 --nodes 3 --threads 6 --seconds 30 --seed 1 --faults kill_node pause_majority isolate_controller --plant",
+}
 
 
 class Outcome(enum.Enum):
@@ -109,21 +113,22 @@ class ScriptJob(Job):
         return Status.FAILED, ("the journal lists this bug as open, but it does not show; " if outcome is Outcome.CORRECT else "") + verdict
 
 
-class PowerLossJob(Job):
-    """A short run of the search for losses in power failures. It is never repeated."""
-    name = "history.check_power_loss"
+class HistoryJob(Job):
+    """A short run of a program in system-tests/history. It is never repeated."""
     needs_ports = True
 
-    def __init__(self, installation: Installation) -> None:
-        self.installation = installation
+    def __init__(self, program: str, installation: Installation) -> None:
+        self.name, self.program, self.installation = f"history.{program}", program, installation
 
     def run(self, context: JobContext) -> list[Result]:
-        command = [sys.executable, ROOT_DIRECTORY / "system-tests/history/check_power_loss.py", "--nodes", "1", "--seconds", "40", "--seed", "1"]
+        arguments = [argument.format(record=context.log_path.with_suffix(".jsonl")) for argument in HISTORY_ARGUMENTS[self.program].split()]
+        command = [sys.executable, ROOT_DIRECTORY / f"system-tests/history/{self.program}.py", *arguments]
         environment = create_environment(self.installation.fast_launcher, context)
         outcome, verdict = parse_verdict(*context.run_process(command, ROOT_DIRECTORY, environment, TIMEOUT_SECONDS))
         return [Result(self.name, {Outcome.CORRECT: Status.PASSED, Outcome.SKIPPED: Status.SKIPPED}.get(outcome, Status.FAILED), verdict)]
 
 
 def list_script_jobs(selection: Selection, installation: Installation) -> list[Job]:
-    jobs = [*(ScriptJob(bug, script, installation) for bug in list_bugs() for script in bug.scripts), PowerLossJob(installation)]
+    jobs = [*(ScriptJob(bug, script, installation) for bug in list_bugs() for script in bug.scripts),
+            *(HistoryJob(program, installation) for program in HISTORY_ARGUMENTS)]
     return [job for job in jobs if selection.includes(job.name)]

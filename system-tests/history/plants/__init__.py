@@ -1,0 +1,1 @@
+"""The errors that planted_errors.py gives to the checker."""
