@@ -23,10 +23,10 @@ Status: open
   | `SEALED_OPERATION_SETS`, the replayed source of `LATE_TAILS` | A follower imports those files and records, and cannot parse them |
   | `CHANGE_VALUES` | The member that must keep the change is the old one, and the `SKIPPED` keys are unknown to it |
   | `ADOPTED_SNAPSHOTS` | Any cluster can read the repository. An old one ignores `adopted_catalogs`, and so does a node that returns to 0.4.0 and writes the next catalog. Until then `_erasure` lists the repository |
-  | `RETAINED_TAILS` | The successor decides on the retained copies, and an old one does not ask for them |
+  | `RETAINED_TAILS` | The successor takes the retained copies as a tail. One of 0.3.0 lacks `isOtherCopy`, and would take deleted documents into another copy of an unfollowed index |
   | `PLACEMENT_VERSIONS` | It changes the node's log, so the node could not return to 0.3.0 although the level is still 3 |
   | `FROZEN_JOINED_STREAMS`, `LONG_READ_LEASES`, `SHORT_BOOT_WAIT`, `CHECK_ROUNDS` | Followers or other members act on them. Each only saves time, and its absence gives no wrong answer |
 
   The other capabilities of level 4 are features, which get a clear refusal below it, or optimizations.
-- **Tests of the earlier effect.** `BulkWriteTest.splitNameTakesDeletesOnceItsOwnClusterIsUpgraded`, and the script of [residual-40](residual-40-old-follower-delays-local-fix.md).
+- **Tests of the earlier effect.** `BulkWriteTest.splitNameTakesDeletesOnceItsOwnClusterIsUpgraded`, and the script of [residual-42](residual-42-old-follower-delays-local-fix.md).
 - **Script.** `system-tests/cases/operator/residual_9_fixes_wait_for_upgrade.py` shows [input-6](input-6-compressed-bulk-loses-trailing-events.md) on a node of 0.3.0.

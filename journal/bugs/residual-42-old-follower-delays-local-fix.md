@@ -1,4 +1,4 @@
-# residual-40: an old follower keeps upgraded clusters from reporting the values that a merge could not index
+# residual-42: an old follower keeps upgraded clusters from reporting the values that a merge could not index
 
 Status: fixed
 
@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** That fix tested the feature level, which west held back although it takes no part in the merge.
 - **Fix.** It needs only the nodes of the merging cluster. residual-9 has the reason, and every other capability.
 - **Cost.** Below level 5, a merge that leaves a value unindexed, and a write to a split name, read the level of each node.
-- **Script.** `system-tests/cases/operator/residual_40_old_follower_delays_local_fix.py`
+- **Script.** `system-tests/cases/operator/residual_42_old_follower_delays_local_fix.py`
