@@ -37,6 +37,7 @@ public final class Nodes {
     NodeInfo previous =
         transaction.getState().nodes().getOrDefault(name, NodeInfo.getDefaultInstance());
     checkIdentity(transaction.getState(), request, previous);
+    checkDataRole(transaction.getState(), request.getNode());
     if (isDiskAhead(transaction.getState(), request, previous)) {
       admitDiskAfterRollback(transaction, request);
     }
@@ -90,6 +91,32 @@ public final class Nodes {
           "another process runs as node [%s] at [%s]; stop it, or change [node_name]"
               .formatted(node.getName(), previous.getTransportAddress()));
     }
+  }
+
+  /** {@link Topology} omits a node without data, so a voter on it could lead and join no shard. */
+  private static void checkDataRole(ClusterState state, NodeInfo node) {
+    if (node.getHoldsData()) {
+      return;
+    }
+    int copyCount =
+        state.shardTable().getOutlineCounts().entrySet().stream()
+            .filter(entry -> holdsCopy(entry.getKey(), node.getName()))
+            .mapToInt(Map.Entry::getValue)
+            .sum();
+    if (copyCount > 0) {
+      throw new ConvoyException(
+          ErrorCode.WRITES_BLOCKED,
+          ("node [%s] has [holds_data: false], but still holds [%d] shard copies; start it with"
+                  + " [holds_data: true] and drain it first, with POST /_nodes/%s/_drain")
+              .formatted(node.getName(), copyCount, node.getName()));
+    }
+  }
+
+  private static boolean holdsCopy(ShardPlacement shard, String name) {
+    return shard.getVotersList().contains(name)
+        || shard.getOutgoingVotersList().contains(name)
+        || shard.getLearnersList().contains(name)
+        || shard.getSearchReplicasList().contains(name);
   }
 
   /** Returns whether the node's disk depends on metadata that {@code state} lacks. */
