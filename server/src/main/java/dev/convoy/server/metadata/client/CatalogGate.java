@@ -1,5 +1,6 @@
 package dev.convoy.server.metadata.client;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Quantities;
@@ -128,6 +129,11 @@ public record CatalogGate(
     if (deletesMirroredEntry(route) && Leadership.hasGroup(metadata.getState().cluster())) {
       return deleteWithConfirmation(request, metadata::synchronizeGroup);
     }
+    if (rollsOverUnconfirmedName(request)) {
+      return waitForLeaderCatalog(request, request.receivedNanos())
+          .thenRun(request.context()::checkCredential)
+          .thenComposeAsync(_ -> route.handler().handle(request), executor);
+    }
     if (route.privilege() == Privilege.WRITE || changesCatalog(route)) {
       return route.handler().handle(request);
     }
@@ -157,6 +163,14 @@ public record CatalogGate(
                 Async.unwrapFailure(failure) instanceof ConvoyException error && error.isNotFound()
                     ? runInConfirmedCatalog(request, executor)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A follower's 400 would deny a stream that its leader has. */
+  private boolean rollsOverUnconfirmedName(RestRequest request) {
+    ClusterState state = metadata.getState();
+    return !Leadership.isLeader(state.cluster())
+        && request.route().pattern().endsWith("/_rollover")
+        && !state.streams().containsKey(request.getParameter("target"));
   }
 
   /** A name may be absent through an earlier attempt that no majority of the group holds yet. */

@@ -63,6 +63,8 @@ class CatalogGateTest {
     var router = new Router();
     router.addSynchronous("GET", "/{target}", Privilege.READ, Set.of(), this::findIndex);
     router.addSynchronous("DELETE", "/{target}", Privilege.ADMIN, Set.of(), this::findIndex);
+    router.addSynchronous(
+        "POST", "/{target}/_rollover", Privilege.ADMIN, Set.of(), this::findIndex);
     router.addSynchronous("POST", "/{target}/_refresh", Privilege.WRITE, Set.of(), this::findIndex);
     router.addSynchronous(
         "POST",
@@ -241,6 +243,16 @@ class CatalogGateTest {
 
     assertThat(status.join()).isEqualTo(200);
     assertThat(send("DELETE", "/other", "admin").join()).isEqualTo(404);
+  }
+
+  @Test
+  void followerAnswersTheRolloverOfAnUnknownNameOnlyInAConfirmedCatalog() {
+    setLeader("east");
+    metadata.setCatalogStalenessNanos(TimeUnit.HOURS.toNanos(1));
+    assertThat(send("POST", "/orders/_rollover", "admin").join()).isEqualTo(503);
+
+    metadata.setCatalogStalenessNanos(0);
+    assertThat(send("POST", "/orders/_rollover", "admin").join()).isEqualTo(404);
   }
 
   @Test
