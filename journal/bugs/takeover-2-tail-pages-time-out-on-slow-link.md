@@ -1,17 +1,27 @@
 # takeover-2: on a slow link, the merge stalls for minutes while the link carries pages whose requests have timed out
 
-Status: open
+Status: fixed
 
-- **Found by** a model tester of takeovers.
-- **Kind:** hang, and wasted bytes between regions. **It takes** one region outage, a slow link, and tails in many shards.
-- **Promise:** docs/failover.md: the old leader "hands its tail over and follows", and then `incomplete` clears. Until then every region refuses `max_staleness`.
-- **Steps**: cap home's links at 5 Mbit/s. Write 65,536 events of 4 kB to 256 streams. Cut home off until east has taken over, and heal.
-- **Expected:** the merge runs at the link's rate, which is about 6 minutes. **Got:** about 5,500 events in the first 45 s, and then none for at least 150 s while the link stays full.
-  After 285 s home had sent 185 MB, and east had 11,072 events. At that rate the merge takes about 40 minutes (calculated). East's health was green, and its log had no warning.
-- **Repeated** 2 of 2, with no event merged from 45 s to 135 s. The control, with the same events in 8 streams, passed 1 of 1 with 16,896 events in that time. At 12 Mbit/s, 256 streams did not stall (one run).
-- **Cause** (read, and matched by the control): a node requests up to 64 pages of up to 1 MiB at once (`Reconciler.MAX_PAGES_IN_MEMORY`), on one connection, each with a fixed timeout of 30 s (`Blocking.REQUEST_TIMEOUT`).
-  The holder still sends the pages that have timed out. Each timeout frees a permit for the next shard, whose page queues behind them and times out too, until every shard has had its attempt.
-- The limit is per node and the link is shared, so a larger cluster reaches it on a faster link. One connection with 0.1% loss carries 0.4 MB/s (journal/lossy-links.md), which is less than this cap.
-- **Suggested fix** (not tested): count the timeout from the last byte that the connection received, or shrink the pages in flight per holder after a timeout. Report a merge without progress in health.
-- **Same mistake** (read): a single page that needs over 30 s, such as one large document, never arrives. `FORK_FETCH` has the same timeout and connection. So has the import from a third member that was ahead.
-- **Test.** `system-tests/cases/merge/takeover_2_tail_pages_time_out_on_slow_link.py`.
+- **Found by** a model tester of takeovers. Kind: hang, and wasted bytes between regions. It took one region outage, a slow link, and tails in many shards.
+- **How it showed.** Home had 65,536 unreplicated events of 4 kB in 256 streams, and links of 5 Mbit/s. After its return, east merged about 5,500 in 45 s, and then none for at least 150 s while the link stayed full.
+- **Cause.** A node requests up to 64 pages of 1 MiB on one connection, each with a timeout of 30 s. The holder still sent the pages that had timed out, and every retry queued behind them.
+- **Fix.** The timeout of a transfer (`Action.isTransfer`) counts from the last tick at which a response was arriving on its connection. A handler that hangs therefore times out once the other responses have ended.
+  In the script, home now sends 56 MB in 90 s, which is the link's rate, and east gains 67 MB of events before compression.
+- **Rejected.** Fewer pages in flight after a timeout: the first timeouts still waste their pages, and a single page that needs over 30 s never arrives. Counting any received byte as progress: pings would keep a hung request alive forever.
+
+## The same mistake elsewhere
+
+| Transfer | Finding | Now |
+|---|---|---|
+| Fork pages, repair records, record lookups, catalogs and cluster states | Fixed timeouts of 20 or 30 s | They are transfers too |
+| The connection that carries a long download | The accepting end closed it after 90 s without input. It reads nothing while its responses queue up, and the requester sent no ping while it received (by reading) | Progress of its writes counts as activity, and the requester pings every 30 s |
+| The parts of a large catalog | The sender forgot the message if one part took over 30 s, and the reader began again | It keeps a message for 10 minutes until its last part is requested |
+| Forwarded writes | They are never repeated, but up to 64 MiB queued for a socket, and crossed the link after their timeout. Under a lasting overload every request would | Requests wait above a full socket. One that has waited for half of its timeout fails as not delivered, and sends nothing |
+| Uploads to an object store | An attempt ended after 2 minutes, so a chunk of 8 MiB never arrived below 70 kB/s per connection, and was sent again forever | An upload ends after 2 minutes without progress, or after 2 hours |
+| Downloads from an object store | They already end only below 8 KiB in 15 s | Unchanged |
+| Following and replication | A window limits the bytes in flight, and the receiver has no timeout | Unchanged |
+| Raft entries and snapshot chunks | 10 s for a batch of up to 15 MB, so a controller that is far behind needs 12 Mbit/s (calculated) | Unchanged: they stay within a region, and share their connection with the heartbeats |
+
+- **Cost.** On a connection that stays busy, a transfer whose handler hangs is retried later than before.
+- **What remains.** Up to four overlapping polls can each bring the same catalog change (by reading). No timeout causes that.
+- **Tests.** `SlowLinkTest`, `PartCacheTest`, `S3ObjectStoreTest`, and `system-tests/cases/merge/takeover_2_tail_pages_time_out_on_slow_link.py`. The close after 90 s has no test.

@@ -88,6 +88,18 @@ public enum Action {
     return this == METADATA_FETCH || this == CATALOG_FETCH;
   }
 
+  /**
+   * Returns whether the response is bulk data that the requester would ask for again after a
+   * timeout. The timeout then waits while the connection is busy receiving responses.
+   */
+  boolean isTransfer() {
+    return switch (this) {
+      case METADATA_FETCH, CATALOG_FETCH, TAIL_FETCH, FORK_FETCH, REPAIR_FETCH, RECORD_LOOKUP ->
+          true;
+      default -> false;
+    };
+  }
+
   /** Returns whether this action's handler enforces a limited follow scope, and so accepts one. */
   public boolean enforcesFollowScope() {
     return switch (this) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -33,7 +34,7 @@ import org.slf4j.event.Level;
  */
 abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Timeouts count ticks, not elapsed time, so a pause of this process closes no connection. */
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+  static final Duration TICK_INTERVAL = Duration.ofMillis(500);
 
   private static final int TARGET_WRITE_BYTES = 256 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
@@ -53,6 +54,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private volatile @Nullable Peer peer;
   private boolean compressionEnabled;
   private boolean closed;
+  private long unsentBytes;
+  private long partialWriteBytes;
 
   Connection(NettyTransport transport, EventLoop eventLoop) {
     this.transport = transport;
@@ -70,6 +73,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Called just before a queued frame is written. Returning false discards the frame. */
   abstract boolean prepareWrite(Frame frame);
+
+  /** Returns whether frames stay queued, and so can be discarded, while the socket is full. */
+  boolean waitsForSocket() {
+    return false;
+  }
 
   final void initializeChannel(Channel newChannel, @Nullable SslHandler tlsHandler) {
     if (closed) {
@@ -112,6 +120,25 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Returns whether a byte arrived after this end's last write. */
   final boolean hasUnansweredInput() {
     return monitor.hasUnansweredInput();
+  }
+
+  /** Returns whether a part of a frame has arrived, and its rest has not. */
+  final boolean hasPartialFrame() {
+    return codec.hasPartialFrame();
+  }
+
+  /** Returns whether the socket is full, but has taken bytes since the previous call. */
+  final boolean pollSendProgress() {
+    ChannelOutboundBuffer buffer = channel == null ? null : channel.unsafe().outboundBuffer();
+    if (buffer == null) {
+      return false;
+    }
+    boolean hasChanged =
+        unsentBytes != buffer.totalPendingWriteBytes()
+            || partialWriteBytes != buffer.currentProgress();
+    unsentBytes = buffer.totalPendingWriteBytes();
+    partialWriteBytes = buffer.currentProgress();
+    return hasChanged && unsentBytes > 0;
   }
 
   /** Returns null until the handshake has completed. */
@@ -254,12 +281,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     flushQueue();
   }
 
-  private void flushQueue() {
+  final void flushQueue() {
     flushScheduled.set(false);
     if (closed) {
       sendQueue.clear();
     }
-    if (closed || peer == null) {
+    if (closed || peer == null || (waitsForSocket() && channel != null && !channel.isWritable())) {
       return;
     }
     List<Frame> batch = new ArrayList<>();

@@ -59,6 +59,10 @@ final class FrameCodec extends ByteToMessageDecoder {
         .writeInt(computeChecksum(outgoingHeader.array(), outgoingHeader.length(), payload));
   }
 
+  boolean hasPartialFrame() {
+    return actualReadableBytes() > 0;
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
     if (input.readableBytes() < Integer.BYTES) {

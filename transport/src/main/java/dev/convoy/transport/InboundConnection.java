@@ -54,7 +54,8 @@ final class InboundConnection extends Connection {
 
   @Override
   void onTick(boolean received) {
-    ticksWithoutInput = received ? 0 : ticksWithoutInput + 1;
+    // This end reads nothing while its responses queue up on a slow link.
+    ticksWithoutInput = received || pollSendProgress() ? 0 : ticksWithoutInput + 1;
     if (ticksWithoutInput > (getPeer() == null ? HANDSHAKE_TIMEOUT_TICKS : IDLE_TIMEOUT_TICKS)) {
       close("read timeout");
     } else if (received && hasUnansweredInput()) {

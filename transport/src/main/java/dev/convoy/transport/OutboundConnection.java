@@ -4,6 +4,7 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.transport.Action.Purpose;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -41,7 +42,15 @@ final class OutboundConnection extends Connection {
   private static final class PendingRequest {
     final CompletableFuture<byte[]> response = new CompletableFuture<>();
     volatile @Nullable Future<?> timeoutTask;
+    final long startNanos = System.nanoTime();
+    final Action action;
+    final Duration timeout;
     volatile boolean written;
+
+    PendingRequest(Action action, Duration timeout) {
+      this.action = action;
+      this.timeout = timeout;
+    }
   }
 
   private final ConnectionKey key;
@@ -61,6 +70,14 @@ final class OutboundConnection extends Connection {
   private boolean awaitingInput = true;
   private int ticksAwaitingInput;
   private int idleTicks;
+  private int ticksWithoutWrite;
+  private long tickCount;
+
+  /** The last tick at which a response was arriving, or -1. */
+  private long transferTick = -1;
+
+  /** The last time at which a full socket became writable. Older requests have waited for it. */
+  private long unblockedAtNanos = System.nanoTime();
 
   OutboundConnection(
       NettyTransport transport, EventLoop eventLoop, ConnectionKey key, boolean followsFailure) {
@@ -134,15 +151,10 @@ final class OutboundConnection extends Connection {
       return CompletableFuture.failedFuture(createFailure("the send queue is full", false));
     }
     long requestId = lastRequestId.incrementAndGet();
-    PendingRequest request = new PendingRequest();
+    PendingRequest request = new PendingRequest(action, timeout);
     pendingRequests.put(requestId, request);
     try {
-      request.timeoutTask =
-          eventLoop.schedule(
-              () ->
-                  failRequest(requestId, action + " timed out after " + timeout.toMillis() + " ms"),
-              timeout.toNanos(),
-              TimeUnit.NANOSECONDS);
+      scheduleTimeout(requestId, request, timeout);
     } catch (RejectedExecutionException e) {
       closeReason = NettyTransport.CLOSED_REASON;
     }
@@ -176,10 +188,30 @@ final class OutboundConnection extends Connection {
         // It timed out in the queue and was reported as not delivered.
         return false;
       }
+      if (unblockedAtNanos - request.startNanos > request.timeout.toNanos() / 2) {
+        // Under a lasting overload, the link would carry only requests that are about to time out.
+        failRequest(frame.requestId(), "the link is too slow for the requests queued before it");
+        return false;
+      }
       request.written = true;
     }
     awaitingInput = true;
+    ticksWithoutWrite = 0;
     return true;
+  }
+
+  /** Forwarded writes are the only large requests. */
+  @Override
+  boolean waitsForSocket() {
+    return key.purpose() == Purpose.FORWARDING;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (waitsForSocket() && context.channel().isWritable()) {
+      unblockedAtNanos = System.nanoTime();
+      execute(this::flushQueue);
+    }
   }
 
   @Override
@@ -209,15 +241,26 @@ final class OutboundConnection extends Connection {
     if (stripe != null && !isExtraLane) {
       stripe.closeIdleLanes();
     }
+    tickCount++;
+    ticksWithoutWrite++;
     if (received) {
       awaitingInput = getPeer() == null;
       ticksAwaitingInput = 0;
       idleTicks = 0;
+      if (hasPartialFrame()) {
+        transferTick = tickCount;
+      }
+      if (ticksWithoutWrite >= IDLE_PING_TICKS) {
+        // The accepting end would take a long download for an idle connection.
+        enqueue(Frame.PING);
+      }
     } else if (awaitingInput) {
       if (++ticksAwaitingInput >= READ_TIMEOUT_TICKS) {
         close("no data received for " + READ_TIMEOUT.toSeconds() + " s");
       }
     } else if (++idleTicks >= (hasWork() ? BUSY_PING_TICKS : IDLE_PING_TICKS)) {
+      // The ping may wait for a full socket, whose bytes the peer must acknowledge too.
+      awaitingInput = true;
       enqueue(Frame.PING);
     }
   }
@@ -269,6 +312,24 @@ final class OutboundConnection extends Connection {
                         transport.handshakeExecutor));
       }
     };
+  }
+
+  private void scheduleTimeout(long requestId, PendingRequest request, Duration delay) {
+    request.timeoutTask =
+        eventLoop.schedule(
+            () -> onTimeout(requestId, request), delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** The peer sends a response whether or not it is awaited, so a retry would queue behind it. */
+  private void onTimeout(long requestId, PendingRequest request) {
+    Duration remaining =
+        request.timeout.minus(TICK_INTERVAL.multipliedBy(tickCount - transferTick));
+    if (request.action.isTransfer() && transferTick >= 0 && remaining.isPositive()) {
+      scheduleTimeout(requestId, request, remaining);
+    } else {
+      failRequest(
+          requestId, request.action + " timed out after " + request.timeout.toMillis() + " ms");
+    }
   }
 
   private void failRequest(long requestId, String reason) {

@@ -21,7 +21,9 @@ public interface Transport {
 
   /**
    * Sends a request. The future fails with the handler's {@code ConvoyException}, or with {@link
-   * TransportException} on a timeout and as soon as the connection fails.
+   * TransportException} on a timeout and as soon as the connection fails. For {@link
+   * Action#isTransfer a transfer}, {@code timeout} counts from the last progress of a response on
+   * its connection.
    */
   CompletableFuture<byte[]> request(
       String address, Action action, byte[] payload, Duration timeout);

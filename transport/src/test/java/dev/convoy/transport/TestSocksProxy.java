@@ -12,7 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /** A SOCKS5 proxy to IPv4 loopback ports that counts bytes and can discard them. */
 final class TestSocksProxy implements Closeable {
@@ -21,6 +23,8 @@ final class TestSocksProxy implements Closeable {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Set<Socket> discardingSockets = ConcurrentHashMap.newKeySet();
+
+  private volatile long delayNanosPerByte;
 
   TestSocksProxy() throws IOException {
     var _ =
@@ -38,6 +42,11 @@ final class TestSocksProxy implements Closeable {
 
   void discardExistingConnections() {
     discardingSockets.addAll(sockets);
+  }
+
+  /** Limits each direction of each connection. */
+  void limitRate(int bytesPerSecond) {
+    delayNanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
   }
 
   int getConnectionCount() {
@@ -69,6 +78,7 @@ final class TestSocksProxy implements Closeable {
         if (!discardingSockets.contains(source)) {
           forwardedBytes.addAndGet(count);
           target.getOutputStream().write(buffer, 0, count);
+          LockSupport.parkNanos(count * delayNanosPerByte);
         }
       }
     }

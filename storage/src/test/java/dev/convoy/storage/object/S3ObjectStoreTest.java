@@ -11,9 +11,11 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
@@ -238,6 +240,41 @@ class S3ObjectStoreTest {
     assertThatThrownBy(() -> store.getObject("key", length)).hasMessageContaining("sent only");
   }
 
+  @Test
+  void uploadThatOutlastsTheAttemptTimeoutIsSentOnce() throws IOException {
+    var requestCount = new AtomicInteger();
+    server.createContext(
+        "/",
+        exchange -> {
+          requestCount.incrementAndGet();
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    try (S3ObjectStore slowStore = createStore(/* readsInParts= */ false, Duration.ofSeconds(5))) {
+      slowStore.setPacer(_ -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100)));
+
+      slowStore.putObject("key", new byte[64 * PacedHttpClient.PART_BYTES]);
+    }
+
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stalledUploadIsAborted() {
+    var testEnd = new CompletableFuture<Void>();
+    server.createContext("/", _ -> testEnd.join());
+    try (S3ObjectStore stalledStore =
+        createStore(/* readsInParts= */ false, Duration.ofSeconds(1))) {
+      // The body exceeds the sockets' buffers.
+      assertThatThrownBy(() -> stalledStore.putObject("key", new byte[32 << 20]))
+          .hasMessageContaining("took no bytes");
+    } finally {
+      testEnd.complete(null);
+    }
+  }
+
   /** The SDK reads these properties and their environment variables through the same setting. */
   @ParameterizedTest
   @CsvSource({"aws.useDualstackEndpoint", "aws.useFipsEndpoint"})
@@ -270,6 +307,10 @@ class S3ObjectStoreTest {
   }
 
   private S3ObjectStore createStore(boolean readsInParts) {
+    return createStore(readsInParts, Duration.ofMinutes(2));
+  }
+
+  private S3ObjectStore createStore(boolean readsInParts, Duration attemptTimeout) {
     return new S3ObjectStore(
         URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
         "us-east-1",
@@ -277,6 +318,7 @@ class S3ObjectStoreTest {
         new S3Credentials.Keys("access", "secret", ""),
         /* isPathStyle= */ true,
         readsInParts,
-        new S3TrafficCounter());
+        new S3TrafficCounter(),
+        attemptTimeout);
   }
 }

@@ -8,6 +8,7 @@ import dev.convoy.server.metadata.client.MessageParts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Holds large responses while their readers fetch the {@link MessageParts}. A message's id is
@@ -15,21 +16,34 @@ import java.util.concurrent.TimeUnit;
  */
 final class PartCache {
   private static final int MAX_MESSAGES = 8;
-  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Other readers may have been sent the same message. */
+  private static final long LAST_PART_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /**
+   * The reader asks for the next part once this one has arrived, which takes long on a slow link.
+   */
+  private static final long NEXT_PART_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /** Least recently used first. */
   private final LinkedHashMap<Long, CachedMessage> messages = new LinkedHashMap<>();
 
-  private record CachedMessage(List<ByteString> parts, long usedAtNanos) {}
+  private final LongSupplier clock;
+
+  private record CachedMessage(List<ByteString> parts, long expiryNanos) {}
+
+  PartCache(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   /** Makes {@code parts} available and returns the first. */
   synchronized byte[] publishParts(List<ByteString> parts) {
-    long nowNanos = System.nanoTime();
-    messages.values().removeIf(message -> nowNanos - message.usedAtNanos() > IDLE_TIMEOUT_NANOS);
+    long nowNanos = clock.getAsLong();
+    messages.values().removeIf(message -> nowNanos - message.expiryNanos() > 0);
     if (parts.size() > 1) {
       messages.putLast(
           MessageParts.parsePart(parts.getFirst()).getMessageId(),
-          new CachedMessage(parts, nowNanos));
+          new CachedMessage(parts, nowNanos + NEXT_PART_TIMEOUT_NANOS));
     }
     if (messages.size() > MAX_MESSAGES) {
       messages.pollFirstEntry();
@@ -46,7 +60,11 @@ final class PartCache {
           ErrorCode.CATALOG_NOT_READY,
           "part %d of the metadata response has expired".formatted(request.getPartIndex()));
     }
-    messages.putLast(request.getMessageId(), new CachedMessage(message.parts(), System.nanoTime()));
+    boolean isLastPart = request.getPartIndex() == message.parts().size() - 1;
+    long timeoutNanos = isLastPart ? LAST_PART_TIMEOUT_NANOS : NEXT_PART_TIMEOUT_NANOS;
+    messages.putLast(
+        request.getMessageId(),
+        new CachedMessage(message.parts(), clock.getAsLong() + timeoutNanos));
     return message.parts().get(request.getPartIndex()).toByteArray();
   }
 }

@@ -28,7 +28,7 @@ public final class StatePublisher implements Closeable {
   private static final Duration NODE_POLL_TIMEOUT = Duration.ofSeconds(3);
 
   private final StateHistory history;
-  private final PartCache partCache = new PartCache();
+  private final PartCache partCache = new PartCache(System::nanoTime);
   private final Async deltaThread;
 
   /** A snapshot takes up to a second to encode, which must not delay the deltas. */
