@@ -5,7 +5,7 @@ Promise: a merged document is as if both clusters' operations had run in origin 
 earlier documents indexed (mappings.md), and outages alone cause no falsely complete read (failover.md).
 Steps: cut home off. In `added`, home acknowledges a new multi-field, and the successor then stores a document. In `lowered`, home stores a
 document, and the successor then stores another and lowers ignore_above. Heal, and search with max_staleness=0.
-Expected: each search finds its document, or is refused. Actual: both get 200 without it, and health reports nothing.
+Expected: each search finds its document, or is refused.
 --control sends the same requests in the same order to home, without a failover.
 """
 from __future__ import annotations

@@ -5,7 +5,6 @@ Promise: a read of a split name is incomplete (catalog.md), and a deletion durin
 Steps: home is cut off, creates `orders` with two shards, and acknowledges a document. The successor creates `orders` with one. Heal.
 Take a snapshot of all indices, and restore its `orders` as `restored`. Then delete `orders`, and undelete it. No request sets `partial`.
 Expected: each restore is refused, or a read of its result with max_staleness=0 is refused or has both documents.
-Actual: both reads get 200 without home's document.
 --control creates home's index with one shard.
 """
 from common import Cluster, call_api, send_request, wait_until

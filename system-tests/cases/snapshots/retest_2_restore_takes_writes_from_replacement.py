@@ -4,7 +4,7 @@
 Promise: after a restore, an only member that has replaced the source keeps the writes (snapshots.md).
 Steps: `orders-1` is the alias's only member, with is_write_index. Delete it, add `orders-2` without the flag, and write a document
 through the alias. Undelete `orders-1`, and delete that document through the alias.
-Expected: the document is deleted. Actual: the delete goes to `orders-1` and gets 404, and a search of the alias still has the document.
+Expected: the document is deleted.
 --control gives `orders-1` no flag.
 """
 from common import Cluster, call_api, send_request, wait_until

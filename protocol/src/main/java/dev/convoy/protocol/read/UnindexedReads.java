@@ -5,7 +5,10 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.UnindexedValues;
 import dev.convoy.protocol.controller.merge.UnindexedPaths;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the reads that may miss an acknowledged value of the {@link UnindexedPaths}. */
 public final class UnindexedReads {
+  private static final int MAX_DESCRIBED_ENTRIES = 10;
+
   private UnindexedReads() {}
 
   /**
@@ -54,16 +59,32 @@ public final class UnindexedReads {
     return omission;
   }
 
-  /** Returns the description of one entry and its remedy, or null if there is none. */
+  /**
+   * Describes the entries and their remedy, which clears them all. Returns null if there is none.
+   */
   public static @Nullable String findProblem(ClusterState state) {
+    List<String> descriptions = new ArrayList<>();
+    forEachEntry(state, (index, entry) -> descriptions.add(describeEntry(index, entry)));
+    if (descriptions.isEmpty()) {
+      return null;
+    }
+    return "%s. GET /_failover lists the affected indices (%d). Correct all of them, and send POST /_failover/accept_loss?unindexed_values=true to the leader"
+        .formatted(
+            String.join(
+                "; ",
+                descriptions.subList(0, Math.min(descriptions.size(), MAX_DESCRIBED_ENTRIES))),
+            descriptions.size());
+  }
+
+  /** Skips the entries of deleted indices. */
+  public static void forEachEntry(
+      ClusterState state, BiConsumer<IndexInfo, UnindexedValues> action) {
     for (UnindexedValues entry : UnindexedPaths.listEntries(state.cluster())) {
       IndexInfo index = state.findIndex(entry.getIndexUuid());
       if (index != null) {
-        return describeEntry(index, entry)
-            + ". Correct them, and send POST /_failover/accept_loss?unindexed_values=true to the leader";
+        action.accept(index, entry);
       }
     }
-    return null;
   }
 
   private static boolean precedesMerge(

@@ -14,6 +14,7 @@ import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.placement.Impairments;
 import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.Freshness;
+import dev.convoy.protocol.read.UnindexedReads;
 import dev.convoy.server.metadata.MetadataNode;
 import dev.convoy.server.monitor.MonitorRegistry;
 import java.time.Duration;
@@ -136,6 +137,14 @@ public record FailoverStatus(MetadataNode metadata) {
         .getLeadership()
         .getExcludedMembersList()
         .forEach(status.putArray("excluded_members")::add);
+    ArrayNode unindexed = status.putArray("unindexed_values");
+    UnindexedReads.forEachEntry(
+        metadata.getState(),
+        (index, entry) ->
+            entry
+                .getPathsList()
+                .forEach(
+                    unindexed.addObject().put("index", index.getName()).putArray("paths")::add));
     return status;
   }
 

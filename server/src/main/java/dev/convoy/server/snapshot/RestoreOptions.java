@@ -1,11 +1,17 @@
 package dev.convoy.server.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.DetachedIndex;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.merge.CatalogMarks;
+import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.server.rest.RequestBodies;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -56,18 +62,50 @@ public record RestoreOptions(
   /** Returns the selected ones of a snapshot's indices, by the new name of their target. */
   public Map<String, List<DetachedIndex>> selectTargets(List<DetachedIndex> snapshotIndices) {
     Map<String, List<DetachedIndex>> sourcesByTarget = new TreeMap<>();
-    StoredSnapshot.groupByTarget(
-            IndexSelection.selectForRestore(snapshotIndices, indices, ignoresUnavailable))
-        .forEach(
-            (name, sources) -> {
-              String target = renameTarget(name);
-              if (sourcesByTarget.put(target, sources) != null) {
-                throw ConvoyException.illegalArgument(
-                    "[rename_pattern] and [rename_replacement] give the name [%s] to several streams or indices"
-                        .formatted(target));
-              }
-            });
+    Map<String, List<DetachedIndex>> selected =
+        StoredSnapshot.groupByTarget(
+            IndexSelection.selectForRestore(snapshotIndices, indices, ignoresUnavailable));
+    if (!allowsPartial) {
+      checkSplitNames(StoredSnapshot.groupByTarget(snapshotIndices), selected.keySet());
+    }
+    selected.forEach(
+        (name, sources) -> {
+          String target = renameTarget(name);
+          if (sourcesByTarget.put(target, sources) != null) {
+            throw ConvoyException.illegalArgument(
+                "[rename_pattern] and [rename_replacement] give the name [%s] to several streams or indices"
+                    .formatted(target));
+          }
+        });
     return sourcesByTarget;
+  }
+
+  /**
+   * Reads of a split name stay incomplete only beside its recovered part under the same names. A
+   * name whose holder was created after the rename was deleted in between, and is not split.
+   */
+  private void checkSplitNames(Map<String, List<DetachedIndex>> stored, Set<String> selected) {
+    stored.forEach(
+        (part, partIndices) -> {
+          String name = Names.getOriginalName(part);
+          IndexInfo renamed = partIndices.getFirst().getIndex();
+          if (name.equals(part) || !selected.contains(name) || renamed.getIsUnwrittenCopy()) {
+            return;
+          }
+          IndexInfo holder = requireNonNull(stored.get(name)).getFirst().getIndex();
+          boolean isSplit =
+              holder.getSourceUuid() != 0
+                  || CatalogMarks.ORIGIN_ORDER.compare(holder.getOrigin(), renamed.getOrigin())
+                      <= 0;
+          if (isSplit
+              && !(selected.contains(part)
+                  && renameTarget(name).equals(name)
+                  && renameTarget(part).equals(part))) {
+            throw ConvoyException.illegalArgument(
+                "a merge moved documents of [%s] to [%s]; restore both under those names, or set [partial]"
+                    .formatted(name, part));
+          }
+        });
   }
 
   /** Returns the name under which the stream or index {@code name} is restored. */

@@ -14,7 +14,6 @@ public final class FieldTypeConflicts {
   /** Earlier releases stored mappings that exceed the usual nesting limit. */
   private static final JsonMapper MAPPER = Json.createMapper(2 * Json.MAX_NESTING_DEPTH);
 
-  /** A query on a field that is disabled or not indexed gets a 400, so those are not listed. */
   private static final List<String> INDEXING_PARAMETERS =
       List.of("analyzer", "normalizer", "scaling_factor", "null_value", "value");
 
@@ -39,6 +38,52 @@ public final class FieldTypeConflicts {
     Set<String> paths = new TreeSet<>();
     addConflictingPaths("", MAPPER.readTree(catalogJson), MAPPER.readTree(otherJson), paths);
     return paths;
+  }
+
+  /**
+   * Returns the paths whose values one of two clusters would have indexed under the other's
+   * mapping, but not under its own. A merge of the mappings reindexes nothing, and cannot tell
+   * which documents followed the update.
+   */
+  public static Set<String> listDivergentPaths(String catalogJson, String otherJson) {
+    Set<String> paths = new TreeSet<>();
+    addDivergentPaths("", MAPPER.readTree(catalogJson), MAPPER.readTree(otherJson), false, paths);
+    return paths;
+  }
+
+  /** {@code inheritsIgnoring} is whether the catalog's parent object has {@code dynamic: false}. */
+  private static void addDivergentPaths(
+      String prefix,
+      JsonNode catalog,
+      JsonNode other,
+      boolean inheritsIgnoring,
+      Set<String> paths) {
+    boolean ignoresNewFields =
+        catalog.has("dynamic")
+            ? catalog.get("dynamic").asString().equals("false")
+            : inheritsIgnoring;
+    for (String key : List.of("properties", "fields")) {
+      for (Map.Entry<String, JsonNode> field : other.path(key).properties()) {
+        JsonNode existing = catalog.path(key).get(field.getKey());
+        JsonNode definition = field.getValue();
+        String path = prefix + field.getKey();
+        if (existing == null) {
+          if ((ignoresNewFields || key.equals("fields"))
+              && !getTypeName(definition).equals("alias")) {
+            paths.add(path);
+          }
+        } else if (!existing.path("ignore_above").equals(definition.path("ignore_above"))
+            || isIndexed(existing) != isIndexed(definition)) {
+          paths.add(path);
+        } else {
+          addDivergentPaths(path + ".", existing, definition, ignoresNewFields, paths);
+        }
+      }
+    }
+  }
+
+  private static boolean isIndexed(JsonNode definition) {
+    return definition.path("index").asBoolean(true) && definition.path("enabled").asBoolean(true);
   }
 
   private static void addConflictingPaths(

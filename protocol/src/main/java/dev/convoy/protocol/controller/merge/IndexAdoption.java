@@ -581,7 +581,7 @@ final class IndexAdoption {
     transaction.putIndex(
         local.toBuilder().setMappingJson(merged).setMappingVersion(version).build());
     if (ClusterState.isVisible(local)) {
-      UnindexedPaths.recordConflicts(transaction, local.getUuid(), merged, remote);
+      UnindexedPaths.recordConflicts(transaction, local, merged, remote);
     } else {
       mergeMapping(local.getMergedInto(), remote);
     }

@@ -73,15 +73,17 @@ public final class UnindexedPaths {
   /**
    * Lists the fields of {@code remote} whose definitions have lost against {@code mergedJson}. The
    * winning one may accept their values and still index others, as a {@code long} does for 0.75.
+   * Also lists those that only one side has indexed. {@code local} is the index before the merge.
    */
   static void recordConflicts(
-      Transaction transaction, long indexUuid, String mergedJson, IndexInfo remote) {
-    if (!mergedJson.equals(remote.getMappingJson())) {
-      Command command =
-          findMissingCommand(
-              transaction.getState(),
-              indexUuid,
+      Transaction transaction, IndexInfo local, String mergedJson, IndexInfo remote) {
+    if (!local.getMappingJson().equals(remote.getMappingJson())) {
+      Set<String> paths =
+          new TreeSet<>(
               FieldTypeConflicts.listConflictingPaths(mergedJson, remote.getMappingJson()));
+      paths.addAll(
+          FieldTypeConflicts.listDivergentPaths(local.getMappingJson(), remote.getMappingJson()));
+      Command command = findMissingCommand(transaction.getState(), local.getUuid(), paths);
       if (command != null) {
         record(transaction, command.getRecordUnindexedValues());
       }

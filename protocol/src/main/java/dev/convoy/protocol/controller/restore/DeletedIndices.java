@@ -21,6 +21,7 @@ import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Interval;
 import dev.convoy.protocol.controller.state.RunningClock;
 import dev.convoy.protocol.controller.state.Transaction;
+import dev.convoy.protocol.read.SplitNames;
 import dev.convoy.protocol.replication.log.Quorum;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
@@ -249,6 +250,9 @@ public final class DeletedIndices {
     common.mergeFrom(
         Aliases.describeMemberships(state)
             .getOrDefault(target, DetachedIndex.getDefaultInstance()));
+    boolean isSplit =
+        deletedName.equals(target)
+            && new SplitNames(state).findOmission(() -> Set.of(target)) != null;
     for (int position = 0; position < indices.size(); position++) {
       IndexInfo index = indices.get(position);
       DetachedIndex.Builder detached =
@@ -261,7 +265,9 @@ public final class DeletedIndices {
           .getDeletionBuilder()
           .setWallMillis(transaction.getNowMillis())
           .setWasIncomplete(
-              Completeness.mayLackWrites(state.cluster(), index) || index.getMergePending());
+              isSplit
+                  || Completeness.mayLackWrites(state.cluster(), index)
+                  || index.getMergePending());
       for (ShardPlacement shard : transaction.listShards(index)) {
         detached
             .addShardsBuilder()

@@ -120,13 +120,17 @@ public final class RestoredIndices {
    */
   private static void joinAlias(Transaction transaction, Restore restore, String alias) {
     DetachedIndex first = restore.indices().getFirst();
-    Boolean flag = first.getWriteFlagsMap().get(alias);
     String writeTarget = Aliases.findWriteTarget(transaction.getState(), alias);
-    Aliases.addRestoredTarget(transaction, alias, restore.getTargetName(), flag);
-    if (writeTarget == null || Boolean.TRUE.equals(flag)) {
-      return;
+    if (writeTarget != null && keepsWrites(transaction.getState(), restore, alias, writeTarget)) {
+      Aliases.setWriteTarget(transaction, alias, writeTarget);
     }
-    ClusterState state = transaction.getState();
+    Aliases.addRestoredTarget(
+        transaction, alias, restore.getTargetName(), first.getWriteFlagsMap().get(alias));
+  }
+
+  private static boolean keepsWrites(
+      ClusterState state, Restore restore, String alias, String writeTarget) {
+    DetachedIndex first = restore.indices().getFirst();
     boolean wasUnshared = first.getUnsharedAliasesList().contains(alias);
     // A former member joins anew when it is restored, and the last of several deleted members was
     // the only one at its deletion.
@@ -134,9 +138,7 @@ public final class RestoredIndices {
         hasRestoredIndex(state, writeTarget)
             ? wasUnshared && !restore.getRepository().equals(DeletedSnapshot.REPOSITORY)
             : wasUnshared || Aliases.hasJoinedSince(state, alias, writeTarget, first);
-    if (isNewMember || writeTarget.equals(first.getRestore().getSourceName())) {
-      Aliases.setWriteTarget(transaction, alias, writeTarget);
-    }
+    return isNewMember || writeTarget.equals(first.getRestore().getSourceName());
   }
 
   private static boolean hasRestoredIndex(ClusterState state, String name) {

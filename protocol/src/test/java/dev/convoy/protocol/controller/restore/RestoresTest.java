@@ -42,6 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undelete and restores on the controller. The tests play the primaries and the copying nodes. */
 class RestoresTest extends TwoClusterTestCase {
@@ -559,10 +560,14 @@ class RestoresTest extends TwoClusterTestCase {
     assertThat(List.of(readMembers(home, "read"), readMembers(home, "write"))).isEqualTo(before);
   }
 
-  @Test
-  void undeleteLeavesTheWritesWithTheMemberThatHasReplacedIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undeleteLeavesTheWritesWithTheMemberThatHasReplacedIt(boolean wasFlagged) {
     home.create("old");
     addAlias(home, "current", "old");
+    if (wasFlagged) {
+      addMember("current", "old", true);
+    }
     home.deleteIndex("old");
     storeFinalCommits(home);
     home.create("new");
