@@ -12,7 +12,7 @@ import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.IndexMerges;
 import dev.convoy.protocol.controller.settings.Names;
-import dev.convoy.protocol.read.SplitNames;
+import dev.convoy.protocol.controller.catalog.SplitNames;
 import dev.convoy.protocol.write.BulkItem;
 import java.util.ArrayList;
 import java.util.Comparator;

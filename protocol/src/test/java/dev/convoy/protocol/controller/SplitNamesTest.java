@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.protocol.controller.catalog.Aliases;
 import dev.convoy.protocol.controller.settings.IndexSettings;
-import dev.convoy.protocol.read.SplitNames;
+import dev.convoy.protocol.controller.catalog.SplitNames;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.leadership.Completeness;
-import dev.convoy.protocol.read.SplitNames;
+import dev.convoy.protocol.controller.catalog.SplitNames;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -17,7 +17,7 @@ import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.ReadAdmission;
-import dev.convoy.protocol.read.SplitNames;
+import dev.convoy.protocol.controller.catalog.SplitNames;
 import dev.convoy.protocol.snapshot.RepositoryRules;
 import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.protocol.store.ObjectKey;

@@ -269,9 +269,14 @@ public final class Aliases {
   /**
    * Adds a restored {@code target} with the {@code is_write_index} of its source. If another member
    * has {@code true}, that one keeps the writes.
+   *
+   * @param writeTarget the alias's write index, if it is to get that flag first
    */
   public static void addRestoredTarget(
-      Transaction transaction, String name, String target, @Nullable Boolean flag) {
+      Transaction transaction, String name, String target, @Nullable Boolean flag, @Nullable String writeTarget) {
+    if (writeTarget != null) {
+      setWriteFlag(transaction.getState(), name, writeTarget, true, transaction::putResource);
+    }
     Resource alias = transaction.getState().findResource(Resource.Kind.ALIAS, name);
     boolean hasWriteTarget = alias != null && !listFlaggedTargets(alias).isEmpty();
     addTarget(transaction, name, target);

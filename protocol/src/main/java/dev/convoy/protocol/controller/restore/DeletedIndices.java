@@ -21,7 +21,7 @@ import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Interval;
 import dev.convoy.protocol.controller.state.RunningClock;
 import dev.convoy.protocol.controller.state.Transaction;
-import dev.convoy.protocol.read.SplitNames;
+import dev.convoy.protocol.controller.catalog.SplitNames;
 import dev.convoy.protocol.replication.log.Quorum;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;

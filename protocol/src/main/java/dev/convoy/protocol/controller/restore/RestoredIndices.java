@@ -121,11 +121,8 @@ public final class RestoredIndices {
   private static void joinAlias(Transaction transaction, Restore restore, String alias) {
     DetachedIndex first = restore.indices().getFirst();
     String writeTarget = Aliases.findWriteTarget(transaction.getState(), alias);
-    if (writeTarget != null && keepsWrites(transaction.getState(), restore, alias, writeTarget)) {
-      Aliases.setWriteTarget(transaction, alias, writeTarget);
-    }
-    Aliases.addRestoredTarget(
-        transaction, alias, restore.getTargetName(), first.getWriteFlagsMap().get(alias));
+    boolean keepsWrites = writeTarget != null && keepsWrites(transaction.getState(), restore, alias, writeTarget);
+    Aliases.addRestoredTarget(transaction, alias, restore.getTargetName(), first.getWriteFlagsMap().get(alias), keepsWrites ? writeTarget : null);
   }
 
   private static boolean keepsWrites(

@@ -29,7 +29,7 @@ import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.RestoredConflicts;
 import dev.convoy.protocol.controller.merge.RetainedDeletions;
 import dev.convoy.protocol.controller.settings.IndexSettings;
-import dev.convoy.protocol.read.SplitNames;
+import dev.convoy.protocol.controller.catalog.SplitNames;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.protocol.snapshot.Restore;
 import dev.convoy.protocol.store.GarbageRules;

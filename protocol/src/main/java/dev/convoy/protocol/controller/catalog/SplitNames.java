@@ -1,4 +1,4 @@
-package dev.convoy.protocol.read;
+package dev.convoy.protocol.controller.catalog;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -8,8 +8,6 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.catalog.Aliases;
-import dev.convoy.protocol.controller.catalog.BackingIndexNames;
 import dev.convoy.protocol.controller.merge.CatalogChanges;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.controller.merge.ChangeKeys;
