@@ -524,7 +524,7 @@ final class DocumentChecker {
     for (int position = lastDelete + 1; position < writes.size(); position++) {
       Write write = writes.get(position);
       List<Write> later = writes.subList(position + 1, writes.size());
-      if (isOrderedByVersion(write, writes)) {
+      if (isOrderedByVersion(write, writes, refused.contains(write) ? writes : later)) {
         continue;
       }
       for (var field : write.operation.content.properties()) {
@@ -545,7 +545,8 @@ final class DocumentChecker {
     }
   }
 
-  private static boolean isOrderedByVersion(Write write, List<Write> writes) {
+  /** Only the {@code rivals} can have beaten {@code write} by an external version. */
+  private static boolean isOrderedByVersion(Write write, List<Write> writes, List<Write> rivals) {
     ExternalVersion version = write.operation.externalVersion();
     return version != null
         && writes.stream()
@@ -554,6 +555,7 @@ final class DocumentChecker {
                 other ->
                     other.operation.externalVersion() != null
                         ? other.operation.acknowledgement.version() >= version.value()
+                            && rivals.contains(other)
                         : other.isDelete()
                             && other.operation.acknowledgement.version() > version.value());
   }

@@ -91,14 +91,19 @@ final class VersionJoin {
 
   /**
    * Returns whether the put at {@code origin}, which {@code joined} lacks, has lost by its external
-   * {@code version} to another such write or to a delete. It is then no conflict.
+   * {@code version} to another such write or to a delete. It is then no conflict. An earlier write
+   * that it has replaced, as with {@code external_gte}, does not count.
    */
   static boolean isOrderedByVersion(Origin origin, ExternalVersion version, DocumentRecord joined) {
     return joined
         .listOperations()
         .streamOperations()
         .filter(other -> !other.origin().equals(origin))
-        .filter(other -> origin.isAfter(other.origin()) || !other.isRefused())
+        .filter(
+            other ->
+                origin.isAfter(other.origin())
+                    ? !version.replaces(other.version()) || joined.operations().isRefused(origin)
+                    : !other.isRefused())
         .anyMatch(
             other ->
                 other.isExternal()

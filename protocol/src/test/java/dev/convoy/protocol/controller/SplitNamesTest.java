@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.protocol.controller.catalog.Aliases;
-import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.catalog.SplitNames;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -239,7 +239,7 @@ class RandomVersionJoinTest {
                 boolean isOrderedByVersion =
                     write.external != null
                         && (other.external != null
-                            ? other.version >= write.version
+                            ? other.version >= write.version && (isLater || isRefused(write))
                             : other.kind == Kind.DELETE && other.version > write.version);
                 return isOrderedByVersion
                     || (isLater

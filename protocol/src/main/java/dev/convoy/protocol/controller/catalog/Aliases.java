@@ -273,7 +273,11 @@ public final class Aliases {
    * @param writeTarget the alias's write index, if it is to get that flag first
    */
   public static void addRestoredTarget(
-      Transaction transaction, String name, String target, @Nullable Boolean flag, @Nullable String writeTarget) {
+      Transaction transaction,
+      String name,
+      String target,
+      @Nullable Boolean flag,
+      @Nullable String writeTarget) {
     if (writeTarget != null) {
       setWriteFlag(transaction.getState(), name, writeTarget, true, transaction::putResource);
     }

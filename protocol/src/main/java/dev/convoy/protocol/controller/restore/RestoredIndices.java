@@ -121,8 +121,14 @@ public final class RestoredIndices {
   private static void joinAlias(Transaction transaction, Restore restore, String alias) {
     DetachedIndex first = restore.indices().getFirst();
     String writeTarget = Aliases.findWriteTarget(transaction.getState(), alias);
-    boolean keepsWrites = writeTarget != null && keepsWrites(transaction.getState(), restore, alias, writeTarget);
-    Aliases.addRestoredTarget(transaction, alias, restore.getTargetName(), first.getWriteFlagsMap().get(alias), keepsWrites ? writeTarget : null);
+    boolean keepsWrites =
+        writeTarget != null && keepsWrites(transaction.getState(), restore, alias, writeTarget);
+    Aliases.addRestoredTarget(
+        transaction,
+        alias,
+        restore.getTargetName(),
+        first.getWriteFlagsMap().get(alias),
+        keepsWrites ? writeTarget : null);
   }
 
   private static boolean keepsWrites(
