@@ -41,6 +41,7 @@ The [manual](../README.md#manual) describes today's.
 | Entry | Subject |
 |---|---|
 | [region-failover](region-failover.md) | Electing a region |
+| [long-transactions](long-transactions.md) | Keeping leases and won elections while a starved controller runs a long transaction |
 | [yielding-leader](yielding-leader.md) | When a leader that cannot write gives way, and how that is kept from repeating |
 | [frozen-generations](frozen-generations.md) | Failovers and boots that skip unchanged generations, and their encoded entries |
 | [takeover](takeover.md) | What a promotion and the former leader's return cost the data nodes |

@@ -63,6 +63,9 @@ final class ControllerProcess {
 
   private boolean deposed;
   private boolean losesCommands;
+  private long stallNanos;
+  private boolean stallsOnlyNewEpoch;
+  private boolean isStalled;
 
   ControllerProcess(Region region, boolean isBoot) {
     this.region = region;
@@ -109,6 +112,16 @@ final class ControllerProcess {
 
   boolean isCommitting() {
     return uncommittedDelta != null;
+  }
+
+  /**
+   * Makes a batch take {@code durationNanos}, as a long transaction would.
+   *
+   * @param onlyNewEpoch whether that is the batch which enters the next epoch, or else the next one
+   */
+  void stallBatch(long durationNanos, boolean onlyNewEpoch) {
+    stallNanos = durationNanos;
+    stallsOnlyNewEpoch = onlyNewEpoch;
   }
 
   /** Runs {@code task} in the next batch. */
@@ -230,9 +243,13 @@ final class ControllerProcess {
             .holdsWriteLease(controller.getState().cluster(), loop.getNanoTime()));
   }
 
-  private void runMaintenance() {
+  private void exchangeHeartbeats() {
     region.raft.answerHeartbeats(this);
     confirmation.recordPeerTerm(RAFT_PEER, deposed ? RAFT_TERM + 1 : RAFT_TERM, loop.getNanoTime());
+  }
+
+  private void runMaintenance() {
+    exchangeHeartbeats();
     updateLeaseHeld();
     for (NodeInfo node : controller.getState().nodes().values()) {
       Long heardNanos = heartbeatNanosBySession.get(node.getSessionId());
@@ -252,12 +269,38 @@ final class ControllerProcess {
   }
 
   private void runBatch() {
-    if (uncommittedDelta != null || queuedTasks.isEmpty()) {
+    if (isStalled || uncommittedDelta != null || queuedTasks.isEmpty()) {
       return;
     }
     controller.advanceTime(loop.getNanoTime());
     drainTasks(queuedTasks);
     failover.tick();
+    if (stallNanos > 0
+        && (!stallsOnlyNewEpoch
+            || controller.getState().cluster().getEpoch() != committedState.cluster().getEpoch())) {
+      world.countEvent("stalled batches");
+      isStalled = true;
+      runOtherThreads(loop.getNanoTime() + stallNanos);
+      stallNanos = 0;
+    } else {
+      commitBatch();
+    }
+  }
+
+  /** Does the work of the server's other threads until a stalled batch ends at {@code endNanos}. */
+  private void runOtherThreads(long endNanos) {
+    if (loop.getNanoTime() < endNanos) {
+      exchangeHeartbeats();
+      failover.sendFallbackRequests();
+      loop.schedule(TICK_NANOS, () -> runOtherThreads(endNanos));
+    } else {
+      isStalled = false;
+      commitBatch();
+      runBatch();
+    }
+  }
+
+  private void commitBatch() {
     MetadataDelta delta = controller.takeDelta();
     uncommittedDelta = delta;
     List<ClusterState> intermediateStates = List.copyOf(mirroredStates);

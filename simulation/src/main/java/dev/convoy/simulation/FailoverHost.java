@@ -1,7 +1,6 @@
 package dev.convoy.simulation;
 
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
-import static dev.convoy.simulation.Scheduler.SECOND;
 
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
@@ -12,20 +11,20 @@ import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.protocol.controller.leadership.PromotionLeases;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
+import dev.convoy.protocol.failover.FallbackRenewer;
 import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.PeerRequest;
 import dev.convoy.protocol.failover.RenewalPipeline;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the I/O of a controller's real {@link FailoverAgent}. */
 final class FailoverHost {
-  private static final long REQUEST_TIMEOUT_NANOS = 2 * SECOND;
   private static final long SURVEY_NANOS = 20 * MILLISECOND;
 
   private final ControllerProcess process;
@@ -33,8 +32,8 @@ final class FailoverHost {
   private final EventLoop loop;
   private final FailoverAgent agent;
   private final RenewalPipeline pipeline;
-  private final Set<PeerRequest> pendingRequests =
-      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<PeerRequest, Consumer<@Nullable FailoverMessage>> responseHandlers =
+      new IdentityHashMap<>();
   private LeaderAuthority committedAuthority = LeaderAuthority.NONE;
   private boolean surveying;
 
@@ -42,8 +41,7 @@ final class FailoverHost {
     this.process = process;
     world = process.region.world;
     loop = process.loop;
-    pipeline =
-        new RenewalPipeline(() -> process.getCommittedState().cluster(), process::runAfterCommit);
+    pipeline = new RenewalPipeline(this::getCommittedCluster, process::runAfterCommit);
     agent =
         process.controller.compute(
             loop.getWallTimeMillis(),
@@ -51,7 +49,7 @@ final class FailoverHost {
   }
 
   LeaderAuthority getAuthority() {
-    return committedAuthority;
+    return agent.getFallbackRenewer().extendAuthority(committedAuthority);
   }
 
   void requestPromotion(boolean force) {
@@ -78,14 +76,26 @@ final class FailoverHost {
         RenewalPipeline.isRenewal(agent, requests),
         () -> {
           committedAuthority = agent.getAuthority();
-          requests.forEach(this::sendRequest);
+          requests.forEach(
+              request -> sendRequest(request, response -> handleResponse(request, response)));
           startSurveyIfNeeded();
         });
   }
 
-  private void sendRequest(PeerRequest request) {
-    pendingRequests.add(request);
-    loop.schedule(REQUEST_TIMEOUT_NANOS, () -> completeRequest(request, null));
+  void sendFallbackRequests() {
+    FallbackRenewer renewer = agent.getFallbackRenewer();
+    for (PeerRequest request : renewer.tick(getCommittedCluster(), loop.getNanoTime())) {
+      sendRequest(
+          request,
+          response ->
+              renewer.handleResponse(
+                  this::getCommittedCluster, request, response, loop.getNanoTime()));
+    }
+  }
+
+  private void sendRequest(PeerRequest request, Consumer<@Nullable FailoverMessage> handler) {
+    responseHandlers.put(request, handler);
+    loop.schedule(FailoverAgent.REQUEST_TIMEOUT.toNanos(), () -> completeRequest(request, null));
     world
         .getRegion(request.cluster())
         .sendToController(loop.host, remote -> remote.failover.answerRequest(this, request));
@@ -93,6 +103,20 @@ final class FailoverHost {
 
   private void answerRequest(FailoverHost sender, PeerRequest request) {
     long confirmedAtNanos = process.getConfirmedAtNanos();
+    Consumer<FailoverMessage> sendResponse =
+        response ->
+            world.network.send(
+                loop.host, sender.loop, () -> sender.completeRequest(request, response));
+    FailoverMessage renewal =
+        agent
+            .getFallbackRenewer()
+            .tryAnswer(
+                this::getCommittedCluster, request.message(), loop.getNanoTime(), confirmedAtNanos);
+    if (renewal != null) {
+      world.countEvent("renewals during a stalled batch");
+      sendResponse.accept(renewal);
+      return;
+    }
     submitMessageTask(
         request,
         () -> {
@@ -105,22 +129,25 @@ final class FailoverHost {
           pipeline.releaseOutput(
               getPendingCluster(),
               RenewalPipeline.isRenewal(request.message()),
-              () ->
-                  world.network.send(
-                      loop.host, sender.loop, () -> sender.completeRequest(request, response)));
+              () -> sendResponse.accept(response));
         });
   }
 
   private void completeRequest(PeerRequest request, @Nullable FailoverMessage response) {
-    if (pendingRequests.remove(request)) {
-      submitMessageTask(
-          request,
-          () ->
-              process.controller.update(
-                  loop.getWallTimeMillis(),
-                  transaction ->
-                      agent.handleResponse(transaction, request, response, loop.getNanoTime())));
+    Consumer<@Nullable FailoverMessage> handler = responseHandlers.remove(request);
+    if (handler != null) {
+      handler.accept(response);
     }
+  }
+
+  private void handleResponse(PeerRequest request, @Nullable FailoverMessage response) {
+    submitMessageTask(
+        request,
+        () ->
+            process.controller.update(
+                loop.getWallTimeMillis(),
+                transaction ->
+                    agent.handleResponse(transaction, request, response, loop.getNanoTime())));
   }
 
   private void submitMessageTask(PeerRequest request, Runnable task) {
@@ -134,6 +161,10 @@ final class FailoverHost {
     } else {
       process.submitTask(task);
     }
+  }
+
+  private ClusterInfo getCommittedCluster() {
+    return process.getCommittedState().cluster();
   }
 
   private ClusterInfo getPendingCluster() {

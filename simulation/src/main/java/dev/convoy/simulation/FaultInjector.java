@@ -190,6 +190,7 @@ final class FaultInjector {
       case REGION_PARTITION -> regionFaults.partitionRegions();
       case SPLIT_CONTROLLERS -> regionFaults.splitControllers();
       case STALLED_COMMITS -> stallCommits(world.findLeader());
+      case STALLED_BATCHES -> regionFaults.stallBatches();
       case REGION_RESTART -> regionFaults.restart(region, durationNanos);
       case REGION_BACKUP -> regionFaults.backUp(region);
       case REGION_RESTORE -> regionFaults.restore(region, durationNanos);

@@ -85,6 +85,18 @@ final class RegionFaultInjector {
     heal.run();
   }
 
+  /** Gives some controllers a transaction that can outlast a lease. */
+  void stallBatches() {
+    for (Region region : world.regions) {
+      if (scheduler.random.nextBoolean()) {
+        ControllerProcess controller = region.getController();
+        controller.stallBatch(
+            scheduler.sampleNanos(SECOND, 25 * SECOND), scheduler.sampleBoolean(0.3));
+        repairs.scheduleRepair(60 * SECOND, () -> controller.stallBatch(0, false));
+      }
+    }
+  }
+
   void backUp(Region region) {
     if (world.hasJoined(region) && region.intactDisks == null) {
       backups.put(region, region.copyDisks());

@@ -29,9 +29,9 @@ class LeadershipMutationTest extends MutationTestCase {
             .withScript(FaultScript.DELAYED_HEARTBEAT_RESPONSE),
         new Mutation(
             "a region votes and grants before its grant has expired",
-            "failover.FailoverAgent",
-            "+ grant.getDurationNanos())",
-            "+ 2 * grant.getDurationNanos())"),
+            "failover.OwnGrant",
+            "confirmedAtNanos) + grant.getDurationNanos())",
+            "confirmedAtNanos) + 2 * grant.getDurationNanos())"),
         new Mutation(
             "a region grants to two leaders at once",
             "failover.OwnGrant",

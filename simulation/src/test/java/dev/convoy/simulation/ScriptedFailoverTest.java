@@ -3,6 +3,7 @@ package dev.convoy.simulation;
 import static dev.convoy.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.Epochs;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
@@ -55,6 +56,41 @@ class ScriptedFailoverTest extends ScriptedTestCase {
                       .findUnwritableShard(stoppedAtNanos + SECOND)
                       .isEmpty());
           home.machines.forEach(Machine::startProcess);
+        });
+  }
+
+  @Test
+  void longTransactionsInAllRegionsKeepTheWriteLease() {
+    hasFailoverGroup = true;
+    runScript(
+        3,
+        () -> {
+          scheduler.runFor(5 * SECOND);
+          long epoch = home.getState().cluster().getEpoch();
+          world.regions.forEach(
+              region -> region.getController().stallBatch(40 * SECOND, /* onlyNewEpoch= */ false));
+          scheduler.runFor(30 * SECOND);
+          long lateNanos = scheduler.getNowNanos();
+          scheduler.runFor(8 * SECOND);
+          assertThat(new ConvergenceChecker(world).findUnwritableShard(lateNanos)).isEmpty();
+          scheduler.runFor(30 * SECOND);
+          assertThat(world.findLeader().getState().cluster().getEpoch()).isEqualTo(epoch);
+        });
+  }
+
+  @Test
+  void longPromotionAndLongChangesOfTheLeaderBeginOneEpoch() {
+    hasFailoverGroup = true;
+    runScript(
+        3,
+        () -> {
+          scheduler.runFor(5 * SECOND);
+          world.regions.forEach(
+              region -> region.getController().stallBatch(20 * SECOND, /* onlyNewEpoch= */ true));
+          promoteRegion(east);
+          scheduler.runFor(60 * SECOND);
+          assertThat(world.findLeader()).isEqualTo(east);
+          assertThat(Epochs.getNumber(east.getState().cluster().getEpoch())).isEqualTo(2);
         });
   }
 

@@ -58,9 +58,9 @@ final class ElectionTimer {
             && request.sentAtNanos() - votedAtNanos >= WriteLease.READ_DURATION_NANOS;
   }
 
-  /** Gives the leader one more lease duration. */
-  void restartLease(long nowNanos) {
-    leaseEndNanos = nowNanos + WriteLease.DURATION_NANOS;
+  /** Gives the leader one lease duration from {@code nanos}. */
+  void restartLease(long nanos) {
+    leaseEndNanos = Math.max(leaseEndNanos, nanos + WriteLease.DURATION_NANOS);
   }
 
   /** Gives another candidate the time to finish. */

@@ -7,13 +7,13 @@ import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.Grant;
 import dev.convoy.protocol.controller.leadership.Boots;
 import dev.convoy.protocol.controller.leadership.Completeness;
-import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.leadership.LeaderRecords;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.leadership.RoleChanges;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.controller.state.Transaction;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +24,16 @@ import org.jspecify.annotations.Nullable;
  * call returned. Times come from one monotonic clock. Not thread-safe.
  */
 public final class FailoverAgent {
+  /** A request that has no response by then counts as failed. */
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
   private final BootWait bootWait;
   private final OwnGrant ownGrant;
   private final ElectionTimer timer;
   private final Peers peers;
   private final CompletenessMonitor completeness;
   private final WriteAbility ability;
+  private final FallbackRenewer fallbackRenewer;
   private final Leases leases = new Leases();
   private final WriteFence fence = new WriteFence();
   private LeaderAuthority authority = LeaderAuthority.NONE;
@@ -37,6 +41,7 @@ public final class FailoverAgent {
   private ManualPromotion.@Nullable Failure promotionFailure;
   private @Nullable Election election;
   private long highestVotedEpoch;
+  private long tickedEpoch;
   private long resumedAtNanos = Long.MIN_VALUE;
 
   /** A booted member was told at this time that no vote of it counts here. */
@@ -63,7 +68,14 @@ public final class FailoverAgent {
     highestVotedEpoch = transaction.getCluster().getEpoch();
     peers = new Peers(nowNanos);
     ability = new WriteAbility(nowNanos);
+    fallbackRenewer = new FallbackRenewer(ownGrant, nowNanos);
+    tickedEpoch = transaction.getCluster().getEpoch();
     completeness = new CompletenessMonitor(leases, peers);
+  }
+
+  /** Returns the part of this agent that another thread runs. */
+  public FallbackRenewer getFallbackRenewer() {
+    return fallbackRenewer;
   }
 
   /** Returns what the controller may promise once the last {@link #tick} is committed. */
@@ -80,6 +92,7 @@ public final class FailoverAgent {
     if (nanos > resumedAtNanos) {
       resumedAtNanos = nanos;
       leases.discardGrants();
+      fallbackRenewer.recordResumption(nanos);
       completeness.awaitNewGrants(nanos);
       peers.resetIntervals();
       election = null;
@@ -133,9 +146,13 @@ public final class FailoverAgent {
    */
   public FailoverMessage handleRequest(
       Transaction transaction, FailoverMessage request, long nowNanos, long confirmedAtNanos) {
+    timer.restartLease(ownGrant.collectRenewals(nowNanos));
     FailoverMessage.Builder response = FailoverMessage.newBuilder();
     if (observeMessage(transaction, request, /* isResponse= */ false, nowNanos)) {
       ownGrant.releaseGrant(transaction, request.getReleasedGrant(), nowNanos);
+      if (mayHaveLeader(transaction.getCluster(), request, nowNanos)) {
+        timer.deferElection(nowNanos);
+      }
       switch (request.getKind()) {
         case LEASE ->
             response.setLeaseNanos(grantLease(transaction, request, nowNanos, confirmedAtNanos));
@@ -152,16 +169,22 @@ public final class FailoverAgent {
         minVoteRequestNanos = nowNanos;
       }
       response.setIsAbleSuccessor(ability.isAbleSuccessor(transaction.getCluster(), nowNanos));
-      if (request.getEpochsHash() != EpochProofs.computeHash(transaction.getCluster())) {
-        response.addAllEpochs(transaction.getCluster().getLeadership().getEpochsList());
-      }
+      Peers.addEpochs(transaction.getCluster(), request, response);
     }
-    ClusterInfo cluster = transaction.getCluster();
-    MemberDiscovery.describeReceiver(cluster, request.getCluster(), response);
     return response
-        .mergeFrom(Peers.createMessage(cluster, request.getCluster(), request.getKind()).build())
-        .setSwitchoverVersion(cluster.getFailover().getSwitchoverVersion())
+        .mergeFrom(Peers.createResponse(transaction.getCluster(), request).build())
         .build();
+  }
+
+  /**
+   * Returns whether the sender of {@code request} is promoting itself, or leads and may request no
+   * lease only because this controller has let its requests time out.
+   */
+  private boolean mayHaveLeader(ClusterInfo cluster, FailoverMessage request, long nowNanos) {
+    return request.getWonEpoch() > cluster.getEpoch()
+        || (Leadership.hasGroup(cluster)
+            && OwnGrant.isFromLeader(cluster, request)
+            && fallbackRenewer.getStallNanos(nowNanos) >= REQUEST_TIMEOUT.toNanos());
   }
 
   /** Completes {@code request}. {@code response} is null after a failure or a timeout. */
@@ -214,6 +237,7 @@ public final class FailoverAgent {
   public List<PeerRequest> tick(Transaction transaction, long nowNanos, BooleanSupplier isBehind) {
     Completeness.trackLineage(transaction);
     Members.removeUnreachable(transaction);
+    updateTimer(transaction.getCluster(), nowNanos);
     bootWait.advance(transaction, ownGrant, nowNanos);
     RoleChanges.applyBatch(transaction);
     ownGrant.tick(transaction, nowNanos);
@@ -230,6 +254,7 @@ public final class FailoverAgent {
         Leadership.isLeader(cluster) && !Leadership.hasResigned(cluster) && !ability.isYielding()
             ? Members.listGrantors(cluster)
             : List.of();
+    fallbackRenewer.recordAgentTick(!grantors.isEmpty(), nowNanos);
     for (String peer : ClusterSettings.getRemoteSeeds(cluster).keySet()) {
       // Grants whose responses are lost would keep the peer from voting and give no lease.
       boolean requestsLease = grantors.contains(peer) && peers.hasAnsweredLastRequest(peer);
@@ -246,10 +271,26 @@ public final class FailoverAgent {
     return peers.takeRequests();
   }
 
+  private void updateTimer(ClusterInfo cluster, long nowNanos) {
+    if (promotion != null) {
+      // It may wait for this cluster's grant to expire.
+      ownGrant.stopRenewals();
+    }
+    timer.restartLease(ownGrant.collectRenewals(nowNanos));
+    // The time that this cluster needs to enter an epoch is no silence of that epoch's leader.
+    if (cluster.getEpoch() != tickedEpoch || RoleChanges.isPending(cluster)) {
+      tickedEpoch = cluster.getEpoch();
+      timer.restartLease(nowNanos);
+    }
+  }
+
   private void renewAuthority(Transaction transaction, long nowNanos) {
     LeaderRecords.confirmByMembers(transaction, peers::hasAnsweredLastRequest);
     WriteLease previous = leases.getHeldLease();
-    leases.renewLease(transaction, ownGrant, nowNanos);
+    leases.renewLease(
+        transaction.getCluster(),
+        grant -> ownGrant.tryGrant(transaction, grant, nowNanos),
+        nowNanos);
     if (!leases.getHeldLease().equals(previous)) {
       timer.restartLease(nowNanos);
     }
@@ -305,28 +346,21 @@ public final class FailoverAgent {
     }
   }
 
-  /**
-   * Returns the duration granted to the sender of {@code request}, or 0. The next controller starts
-   * after {@code confirmedAtNanos}, so a grant dated from then expires before that one assumes it
-   * to.
-   */
+  /** Returns the duration granted to the sender of {@code request}, or 0. */
   private long grantLease(
       Transaction transaction, FailoverMessage request, long nowNanos, long confirmedAtNanos) {
     ClusterInfo cluster = transaction.getCluster();
     Grant grant = OwnGrant.describeGrant(cluster, request);
-    if (request.getEpoch() != cluster.getEpoch()
-        || !request.getCluster().equals(cluster.getLeader())
+    if (!OwnGrant.isFromLeader(cluster, request)
         || Leadership.hasResigned(cluster)
         || (promotion != null && promotion.withholdsGrant(cluster, peers))) {
       return 0;
     }
     // The leader is alive even if this cluster cannot grant yet, as in the wait after a boot.
     timer.restartLease(nowNanos);
-    if (!ownGrant.tryGrant(transaction, grant, nowNanos)) {
-      return 0;
-    }
-    return Math.max(nowNanos, Math.min(nowNanos, confirmedAtNanos) + grant.getDurationNanos())
-        - nowNanos;
+    return ownGrant.tryGrant(transaction, grant, nowNanos)
+        ? OwnGrant.getGrantedNanos(grant, confirmedAtNanos, nowNanos)
+        : 0;
   }
 
   private void recordVotedEpoch(long votedEpoch, long nowNanos) {
@@ -473,6 +507,8 @@ public final class FailoverAgent {
 
   private void promote(
       Transaction transaction, long proposedEpoch, Leadership.Handover handover, long nowNanos) {
+    ownGrant.stopRenewals();
+    fallbackRenewer.recordVictory(proposedEpoch, nowNanos);
     Leadership.promote(transaction, Election.drawEpoch(transaction, proposedEpoch), handover);
     restartTimers(nowNanos);
   }

@@ -22,6 +22,10 @@ public record LeaderAuthority(
   public static final LeaderAuthority NONE =
       new LeaderAuthority(WriteLease.NONE, WriteLease.NONE, false);
 
+  LeaderAuthority withWriteLease(WriteLease lease) {
+    return new LeaderAuthority(lease, trustedLease, isBootRecorded);
+  }
+
   /** Returns whether the controller may change the catalog, if {@code cluster} is in a group. */
   public boolean holdsWriteLease(ClusterInfo cluster, long nowNanos) {
     return writeLease.getExpiryNanos(cluster) > nowNanos;

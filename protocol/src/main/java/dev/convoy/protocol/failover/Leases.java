@@ -3,15 +3,16 @@ package dev.convoy.protocol.failover;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.Grant;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
-import dev.convoy.protocol.controller.state.Transaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The grants that this cluster holds as the leader.
@@ -63,9 +64,8 @@ final class Leases {
         .toList();
   }
 
-  /** Extends the held lease to what the recorded grants allow, if this cluster can add its own. */
-  void renewLease(Transaction transaction, OwnGrant ownGrant, long nowNanos) {
-    ClusterInfo cluster = transaction.getCluster();
+  /** Extends the held lease to what the recorded grants allow, if {@code tryOwnGrant} succeeds. */
+  void renewLease(ClusterInfo cluster, Predicate<Grant> tryOwnGrant, long nowNanos) {
     List<Long> expiries = listExpiries(cluster, false);
     if (expiries.isEmpty() || Leadership.hasResigned(cluster)) {
       return;
@@ -73,7 +73,7 @@ final class Leases {
     long expiresAtNanos =
         Leadership.hasGroup(cluster) ? selectMajority(expiries) : expiries.getFirst();
     if (expiresAtNanos > Math.max(nowNanos, heldLease.getExpiryNanos(cluster))
-        && ownGrant.tryGrant(transaction, OwnGrant.describeGrant(cluster), nowNanos)) {
+        && tryOwnGrant.test(OwnGrant.describeGrant(cluster))) {
       heldLease = new WriteLease(cluster.getEpoch(), expiresAtNanos);
     }
   }

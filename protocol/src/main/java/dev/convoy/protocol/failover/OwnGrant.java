@@ -10,6 +10,8 @@ import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.state.Transaction;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lease that this cluster has granted, to another leader or to itself. It has one holder at a
@@ -18,6 +20,8 @@ import java.util.concurrent.TimeUnit;
  * <p>Only the holder and the duration are persisted, and a new controller counts that duration from
  * its own start. Once the renewals have stopped, the stored duration is what remains of the grant,
  * so that changes of the controller do not prolong it. The next renewal then needs a commit.
+ *
+ * <p>Thread-safe, because a {@link FallbackRenewer} extends the grant beside the agent.
  */
 final class OwnGrant {
   /** Exceeds the pause in renewals that a change of the holder's controller causes. */
@@ -27,8 +31,10 @@ final class OwnGrant {
 
   private long expiresAtNanos;
 
-  /** Whether the stored duration is that of a grant which this controller has made. */
-  private boolean isRenewable;
+  /** The grant that this controller has last made, until the agent counts on its end. */
+  private @Nullable Grant renewableGrant;
+
+  private long fallbackRenewalNanos = Long.MIN_VALUE;
 
   OwnGrant(ClusterInfo cluster, long nowNanos) {
     expiresAtNanos = nowNanos + cluster.getLeadership().getGrant().getDurationNanos();
@@ -60,15 +66,65 @@ final class OwnGrant {
         .build();
   }
 
+  /** Returns whether the leader of {@code grantor} sent {@code request} in the current epoch. */
+  static boolean isFromLeader(ClusterInfo grantor, FailoverMessage request) {
+    return request.getEpoch() == grantor.getEpoch()
+        && request.getCluster().equals(grantor.getLeader());
+  }
+
+  /**
+   * Returns for how long the holder may count on {@code grant}. The next controller starts after
+   * {@code confirmedAtNanos}, so a grant dated from then expires before that one assumes it to.
+   */
+  static long getGrantedNanos(Grant grant, long confirmedAtNanos, long nowNanos) {
+    return Math.max(nowNanos, Math.min(nowNanos, confirmedAtNanos) + grant.getDurationNanos())
+        - nowNanos;
+  }
+
+  synchronized boolean isRenewable(Grant grant, long nowNanos) {
+    return grant.equals(renewableGrant) && nowNanos < expiresAtNanos;
+  }
+
+  /**
+   * Renews {@code grant} without a transaction, if the committed state has it. That state is read
+   * under the lock, so that no remainder can have been stored since.
+   */
+  synchronized boolean tryRenew(
+      Supplier<ClusterInfo> committedCluster, Grant grant, long nowNanos) {
+    if (!isRenewable(grant, nowNanos)
+        || !grant.equals(committedCluster.get().getLeadership().getGrant())) {
+      return false;
+    }
+    expiresAtNanos = Math.max(expiresAtNanos, nowNanos + grant.getDurationNanos());
+    fallbackRenewalNanos = Math.max(fallbackRenewalNanos, nowNanos);
+    return true;
+  }
+
+  /**
+   * Returns the time of the last successful {@link #tryRenew}. Call it before any decision at
+   * {@code nowNanos}: a grant that has expired by then is no longer renewed with an earlier time.
+   */
+  synchronized long collectRenewals(long nowNanos) {
+    if (nowNanos >= expiresAtNanos) {
+      stopRenewals();
+    }
+    return fallbackRenewalNanos;
+  }
+
+  /** Makes {@link #tryRenew} fail until the next {@link #tryGrant}. */
+  synchronized void stopRenewals() {
+    renewableGrant = null;
+  }
+
   /** Returns whether a cluster other than {@code holder} may count on this one's grant. */
-  boolean isHeldByOther(ClusterInfo cluster, String holder, long nowNanos) {
+  synchronized boolean isHeldByOther(ClusterInfo cluster, String holder, long nowNanos) {
     return nowNanos < expiresAtNanos
         && cluster.getLeadership().hasGrant()
         && !cluster.getLeadership().getGrant().getHolder().equals(holder);
   }
 
   /** Makes or renews {@code grant} from now on, unless another one may be in force. */
-  boolean tryGrant(Transaction transaction, Grant grant, long nowNanos) {
+  synchronized boolean tryGrant(Transaction transaction, Grant grant, long nowNanos) {
     ClusterInfo current = transaction.getCluster();
     boolean inGroup =
         Leadership.hasGroup(current) || grant.getDurationNanos() > WriteLease.READ_DURATION_NANOS;
@@ -76,7 +132,7 @@ final class OwnGrant {
       return false;
     }
     expiresAtNanos = Math.max(expiresAtNanos, nowNanos + grant.getDurationNanos());
-    isRenewable = true;
+    renewableGrant = grant;
     // A write lease can outlast the read lease that renews it.
     Grant stored =
         expiresAtNanos - nowNanos > grant.getDurationNanos()
@@ -92,7 +148,7 @@ final class OwnGrant {
    * Replaces the grant by a write lease for the current leader, which lasts until {@code
    * untilNanos}.
    */
-  void assumeGrantToLeader(Transaction transaction, long untilNanos) {
+  synchronized void assumeGrantToLeader(Transaction transaction, long untilNanos) {
     ClusterInfo current = transaction.getCluster();
     Grant grant =
         Grant.newBuilder()
@@ -112,26 +168,27 @@ final class OwnGrant {
    * Ends the grant if it went to the boot and the epoch in which its holder gave up {@code
    * released}.
    */
-  void releaseGrant(Transaction transaction, Grant released, long nowNanos) {
+  synchronized void releaseGrant(Transaction transaction, Grant released, long nowNanos) {
     Grant grant = transaction.getCluster().getLeadership().getGrant();
     if (grant.getHolder().equals(released.getHolder())
         && grant.getHolderBootId() == released.getHolderBootId()
         && grant.getEpoch() == released.getEpoch()) {
       expiresAtNanos = nowNanos;
+      stopRenewals();
       removeIfExpired(transaction, nowNanos);
     }
   }
 
   /** Removes an expired grant, and stores the remainder of one that is no longer renewed. */
-  void tick(Transaction transaction, long nowNanos) {
+  synchronized void tick(Transaction transaction, long nowNanos) {
     removeIfExpired(transaction, nowNanos);
     ClusterInfo current = transaction.getCluster();
     long remainingNanos = expiresAtNanos - nowNanos;
     if (Leadership.hasGroup(current)
         && current.getLeadership().hasGrant()
         && current.getLeadership().getGrant().getDurationNanos() - remainingNanos
-            >= (isRenewable ? RENEWAL_TIMEOUT_NANOS : REMAINDER_INTERVAL_NANOS)) {
-      isRenewable = false;
+            >= (renewableGrant != null ? RENEWAL_TIMEOUT_NANOS : REMAINDER_INTERVAL_NANOS)) {
+      stopRenewals();
       transaction.updateCluster(
           cluster ->
               cluster.getLeadershipBuilder().getGrantBuilder().setDurationNanos(remainingNanos));

@@ -52,6 +52,23 @@ final class Peers {
         .setVotedEpoch(cluster.getFailover().getVotedEpoch());
   }
 
+  /** Returns what every response of {@code cluster} to {@code request} says. */
+  static FailoverMessage.Builder createResponse(ClusterInfo cluster, FailoverMessage request) {
+    FailoverMessage.Builder response =
+        createMessage(cluster, request.getCluster(), request.getKind())
+            .setSwitchoverVersion(cluster.getFailover().getSwitchoverVersion());
+    MemberDiscovery.describeReceiver(cluster, request.getCluster(), response);
+    return response;
+  }
+
+  /** Adds the epochs that the sender of {@code request}, a member of the lineage, may lack. */
+  static FailoverMessage.Builder addEpochs(
+      ClusterInfo cluster, FailoverMessage request, FailoverMessage.Builder response) {
+    return request.getEpochsHash() == EpochProofs.computeHash(cluster)
+        ? response
+        : response.addAllEpochs(cluster.getLeadership().getEpochsList());
+  }
+
   /** Queues a request unless one of its kind is in flight or was sent within its interval. */
   void sendIfDue(
       ClusterInfo cluster,

@@ -223,8 +223,14 @@ final class CommitLoop {
       task.accept(controller);
       task = System.nanoTime() - startNanos < MAX_BATCH_NANOS ? queue.poll() : null;
     }
+    // Events have a limit of their own, so that tasks cannot starve them. One can be a whole merge.
+    long eventStartNanos = System.nanoTime();
     for (Consumer<Controller> event = events.poll(); event != null; event = events.poll()) {
       runLogged(event, controller);
+      if (System.nanoTime() - eventStartNanos >= MAX_BATCH_NANOS) {
+        wakeUp();
+        return;
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import dev.convoy.protocol.controller.leadership.RoleChanges;
 import dev.convoy.protocol.controller.leadership.UnfollowedIndexGuard;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
+import dev.convoy.protocol.failover.FallbackRenewer;
 import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.PeerRequest;
@@ -26,6 +27,7 @@ import dev.convoy.server.metadata.client.LeaderClient;
 import dev.convoy.server.metadata.client.MetadataCodec;
 import dev.convoy.server.metadata.client.SuspensionDetector;
 import dev.convoy.transport.Action;
+import java.io.Closeable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,14 +39,18 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link FailoverAgent} on the commit loop and does its I/O. */
-final class FailoverDriver {
+/**
+ * Runs the {@link FailoverAgent} on the commit loop and its {@link FallbackRenewer} beside it, and
+ * does their I/O.
+ */
+final class FailoverDriver implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverDriver.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration FALLBACK_INTERVAL = Duration.ofMillis(400);
 
   private static final int MAX_QUEUED_RENEWALS = 1_000;
 
@@ -56,7 +62,9 @@ final class FailoverDriver {
 
   private final RemoteClusters remotes;
   private final ShardSurveyor surveyor;
-  private @Nullable FailoverAgent agent;
+  private final Supplier<ClusterInfo> committedCluster;
+  private final Async fallbackTimer;
+  private volatile @Nullable FailoverAgent agent;
   private volatile DatedAuthority committedAuthority =
       new DatedAuthority(LeaderAuthority.NONE, CopyStatus.NEVER);
   private final SuspensionDetector suspensions;
@@ -71,8 +79,9 @@ final class FailoverDriver {
       CommitLoop loop, LeaderContext context, RemoteClusters remotes, ShardSurveyor surveyor) {
     this.loop = loop;
     suspensions = context.suspensions();
-    pipeline =
-        new RenewalPipeline(() -> context.history().getState().cluster(), loop::runAfterCommit);
+    committedCluster = () -> context.history().getState().cluster();
+    pipeline = new RenewalPipeline(committedCluster, loop::runAfterCommit);
+    fallbackTimer = new Async(context.executors(), "lease-renewal");
     this.remotes = remotes;
     this.surveyor = surveyor;
   }
@@ -83,6 +92,7 @@ final class FailoverDriver {
         controller.compute(
             System.currentTimeMillis(),
             transaction -> new FailoverAgent(transaction, boot.isBoot(), System.nanoTime()));
+    fallbackTimer.scheduleRepeatedly(FALLBACK_INTERVAL, this::sendFallbackRequests);
     if (boot.isFromCopies()) {
       LOGGER.warn("the controllers' Raft files are copies, so this boot counts as a restore");
       controller.update(System.currentTimeMillis(), Boots::markCopied);
@@ -91,12 +101,22 @@ final class FailoverDriver {
 
   LeaderAuthority getAuthority() {
     DatedAuthority dated = committedAuthority;
+    LeaderAuthority extended =
+        agent == null ? dated.authority : getRenewer().extendAuthority(dated.authority);
     return dated.resumedAtNanos == suspensions.getResumedAtNanos()
-        ? dated.authority
+        ? extended
         : new LeaderAuthority(WriteLease.NONE, WriteLease.NONE, dated.authority.isBootRecorded());
   }
 
   CompletableFuture<FailoverMessage> handleRequest(FailoverMessage request, long confirmedAtNanos) {
+    FailoverMessage renewal =
+        agent == null || !loop.isRunning()
+            ? null
+            : getRenewer()
+                .tryAnswer(committedCluster, request, System.nanoTime(), confirmedAtNanos);
+    if (renewal != null) {
+      return CompletableFuture.completedFuture(renewal);
+    }
     Function<Controller, FailoverMessage> handler =
         controller ->
             controller.compute(
@@ -169,9 +189,43 @@ final class FailoverDriver {
 
   /** Keeps renewing and granting leases while the loop waits for a disk. */
   void tickDuringCommit(Controller controller) {
+    getRenewer().recordCommitDelay(System.nanoTime());
     if (pipeline.isIndependentOfCommit(controller.getState().cluster())) {
       runAgent(controller, /* awaitsCommit= */ true);
     }
+  }
+
+  @Override
+  public void close() {
+    fallbackTimer.close();
+  }
+
+  private void sendFallbackRequests() {
+    if (!loop.isRunning()) {
+      return;
+    }
+    for (PeerRequest request : getRenewer().tick(committedCluster.get(), System.nanoTime())) {
+      Consumer<@Nullable FailoverMessage> handler =
+          response ->
+              getRenewer().handleResponse(committedCluster, request, response, System.nanoTime());
+      Async.addCallbacks(
+          fetchResponse(remotes.getClient(request.cluster()), request),
+          handler::accept,
+          _ -> handler.accept(null));
+    }
+  }
+
+  private CompletableFuture<FailoverMessage> fetchResponse(
+      LeaderClient client, PeerRequest request) {
+    byte[] payload = remotes.announceControllers(request).toByteArray();
+    return (RenewalPipeline.isRenewal(request.message())
+            ? client.requestWithHedging(Action.FAILOVER, payload, FailoverAgent.REQUEST_TIMEOUT)
+            : client.request(Action.FAILOVER, payload, FailoverAgent.REQUEST_TIMEOUT))
+        .thenApply(bytes -> MetadataCodec.parse(FailoverMessage.parser(), bytes));
+  }
+
+  private FallbackRenewer getRenewer() {
+    return getAgent().getFallbackRenewer();
   }
 
   private void addRenewal(Consumer<Controller> renewal) {
@@ -181,13 +235,7 @@ final class FailoverDriver {
 
   private void sendRequest(PeerRequest request) {
     LeaderClient client = remotes.getClient(request.cluster());
-    byte[] payload = remotes.announceControllers(request).toByteArray();
-    boolean isRenewal = RenewalPipeline.isRenewal(request.message());
-    CompletableFuture<FailoverMessage> pendingResponse =
-        (isRenewal
-                ? client.requestWithHedging(Action.FAILOVER, payload, REQUEST_TIMEOUT)
-                : client.request(Action.FAILOVER, payload, REQUEST_TIMEOUT))
-            .thenApply(bytes -> MetadataCodec.parse(FailoverMessage.parser(), bytes));
+    CompletableFuture<FailoverMessage> pendingResponse = fetchResponse(client, request);
     BiConsumer<Controller, Optional<FailoverMessage>> handler =
         (controller, response) -> {
           controller.update(
@@ -209,7 +257,7 @@ final class FailoverDriver {
                 }
               });
         };
-    if (isRenewal) {
+    if (RenewalPipeline.isRenewal(request.message())) {
       Async.addCallbacks(
           pendingResponse,
           response -> addRenewal(controller -> handler.accept(controller, Optional.of(response))),

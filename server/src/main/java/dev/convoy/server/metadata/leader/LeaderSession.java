@@ -254,6 +254,7 @@ public final class LeaderSession implements Closeable {
   @Override
   public void close() {
     loop.stop();
+    failover.close();
     catalogFetcher.close();
   }
 

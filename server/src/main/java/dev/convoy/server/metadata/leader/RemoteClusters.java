@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The clients for other clusters' controllers. Commit loop thread only. */
+/** The clients for other clusters' controllers. Thread-safe. */
 final class RemoteClusters {
   private final LeaderContext context;
   private final Map<String, Remote> remotes = new HashMap<>();
@@ -18,7 +18,7 @@ final class RemoteClusters {
   }
 
   /** A change of seeds discards what was learned through the old ones. */
-  LeaderClient getClient(String cluster) {
+  synchronized LeaderClient getClient(String cluster) {
     List<String> seeds =
         ClusterSettings.getRemoteSeeds(context.history().getState().cluster())
             .getOrDefault(cluster, List.of());
