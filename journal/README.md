@@ -136,6 +136,7 @@ The [manual](../README.md#manual) describes today's.
 | [name-expressions](name-expressions.md) | Name expressions and atomic catalog requests |
 | [date-formats](date-formats.md) | Correcting date parsing without changing logged records |
 | [rsyslog-behind-a-proxy](rsyslog-behind-a-proxy.md) | Retries of a shipper that ignores the status |
+| [key-leases](key-leases.md) | Revoking an API key in every region |
 | [security](security.md) | Credentials and certificates |
 | [console](console.md) | One console for all regions |
 

@@ -40,7 +40,7 @@ product is specified without one. The same holds for the index or field that suc
 
 Neither of two clusters can tell a dark peer from a partition. A follower that may take over can therefore acknowledge beside a leader that may go on without it.
 A third cluster's vote decides that, which is a group. `force` is the call to go on without that vote, and a cluster that has not joined is a leader of its own.
-The merge keeps both sides' writes.
+In the merge, the successor's puts and deletes prevail ([known-4](bugs/known-4-two-clusters-both-write.md)).
 
 ### Unknown outcomes
 

@@ -8,5 +8,5 @@ Status: fixed
 - **Cause.** In a group a majority's grants prove that no other leader has written, because that leader would have needed a majority too. One that was promoted before the group needed none.
 - **Fix.** A leader that is `incomplete` when it gets a group trusts no grant until every member has reported again, or its loss is accepted.
 - **Rejected.** Doing that on a complete leader too. Every setup would be `incomplete` for one round of reports, although each member has just granted a read lease.
-- **Limit.** A member can be promoted without a vote until it has the group itself (failover.md).
+- **Limit.** A member can be promoted without a vote until it has the group itself ([known-21](known-21-promotion-before-the-group.md)).
 - **Test.** `MembershipWithoutGroupTest.groupDoesNotHideAMemberThatWasPromotedBeforeIt`

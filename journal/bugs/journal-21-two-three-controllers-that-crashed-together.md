@@ -31,6 +31,11 @@ The disks of A and C are the same in both, byte for byte, and the change need no
 history therefore elects one in the second, where it discards an acknowledged change that B still holds, after the restore of only one disk. `OldDiskTest` requires that this
 loses nothing. Only an operator can tell the histories apart, and `_trust_local_log` is that statement. The same holds for a shard's voters.
 
+## What is reported
+
+Nothing is silent. Requests get 503, health is red, and the `problem` of each waiting controller in `GET /_cluster/controllers` gives the cause. It takes the failure of two controllers and the absence of one. A setting that rules out snapshots would be the same statement as
+`_trust_local_log`, made before anyone knows whether it is true.
+
 ## Same mistake
 
 None found.

@@ -13,6 +13,16 @@ Status: open
   That is one common fault against four rare conditions together. [known-23](known-23-restored-leader-complete-while-store-is-down.md), journal-5 and rollback-2 also rest on a single controller that starts without its store.
 - **No rule at the node can fix it.** Take a cluster of one node, stopped with the disk D. In one history it restarts from D during a store outage. In the other it has first grown, and restarts from a snapshot of D while the store and the others are silent.
   The node reads the same bytes and gets the same answers in both, and an operator may wait equally long in both. It must acknowledge writes in the first, so it does in the second.
+- **Nor can a rule at the growth.** D was written before the growth, so the growth can change neither D nor the file. All that it can do is to honour something that D already says, and the only thing that a restored node can check without a message is its clock.
+  So the best rule is a lease: a single controller keeps recording that it will not grow within a time H, a growth waits for H, and a node that starts later than H after its last record waits for the store or an operator. It was not built, because each H fails:
+
+  | H | Result |
+  |---|---|
+  | 0 | Any restart during a store outage stops writes until the store returns |
+  | Finite | One power loss that takes the node and its store, and lasts longer than H, stops writes for as long as the store stays down, and for good if its disk is lost. So does a planned stop of that length during an outage. Adding a controller takes H |
+  | Unbounded | No controller can ever be added |
+
+  Writes are promised to continue while the store is down. The lease would also leave the loss in place with a missing or restored store, and with a clock that the snapshot has set back.
 - **What was done.** The node now reports `only_controller` while the store is silent, keeps reading it, and exits at an answer that names other controllers ([disks-4](disks-4-lone-controller-ignores-returned-store.md)).
   The exposure thus ends with the outage. A missing or restored store gives no sign, so nothing can be reported then. Once the others reach the node, it refuses to join until an operator accepts the loss, and its files stay.
 - **Rejected.**

@@ -35,6 +35,18 @@ the snapshots. If the controllers were not restored, `Candidate` takes the uploa
 The loss therefore goes unnoticed only for writes that were not uploaded. If the controllers were restored too, the snapshots must also be from the last 70 s, or the store must
 be missing, down or restored with them. Only a store request before each acknowledgement would close that interval.
 
+## What is reported
+
+| Evidence | Report |
+|---|---|
+| Another cluster or the store knows a later boot, upload or write | The cluster counts as restored: health reports `restore`, and reads are `incomplete` |
+| The disk is a file copy, or from before the node's last start | It counts as old, and a majority of such disks quarantines the shard |
+| A client has the token of a lost write | Its read gets 503 |
+| None, but no majority of the shard's logs is verified | The leading controller logs `election without a majority of verified logs`, with the call to send after a restore |
+
+The last row is also the state after every power loss. To quarantine there would stop all shards after that one fault until an operator acts, and a health problem would be false nearly every time.
+A volume's identity is no evidence: a revert in place keeps the device and the file system's UUID, while a move of an intact volume can change the device. A hypervisor's generation id covers only whole virtual machines on some platforms, and reading it would be a new feature.
+
 ## Test
 
 `system-tests/cases/journal/repair_1_majority_of_snapshots.py`

@@ -1,24 +1,14 @@
-# restore-2: a cluster that cannot learn of a revocation or a deletion acts without it
+# restore-2: a member that is cut off accepts a key whose revocation was acknowledged
 
-Status: open
-
-**This is a limit of the design.** A cluster that is cut off gets the same messages whether or not a key was revoked. Refusing keys at once would stop searches in every outage.
+Status: fixed
 
 - **Found by** a model's reading of the fix of [journal-25](journal-25-restore-revives-revoked-key.md), and then shown on real processes.
-- **Kind.** Access. Trigger: a partition, alone or with a restore that nobody detects.
-- **Promises.** Requests need an unrevoked credential. A deleted index does not return, unless a later leader wrote in it.
-- **How it shows.** East is cut off, and home revokes a key (200, since west has it). East keeps serving reads with the key: for up to 90 s in a group, and
-  otherwise until it reconnects. Without a group, a region that is restored without `mark_restored` while it is cut off does the same, and so does a
-  survivor that is promoted by force. Without a group, a promoted follower or a restored leader can also write to an index whose deletion it lacks, which keeps that index.
-- **Cause.** The change is on clusters that this one cannot reach.
-- **Fixed parts.** [keys-3](keys-3-isolated-member-accepts-revoked-key.md) set the limit of 90 s. [keys-1](keys-1-follower-forwards-revoked-key.md) ended forwarded writes with such a key.
-- **Why no fix is possible without a group.** To the cluster, this is the same as the other regions being dark with nothing revoked, in which case it must go on
-  serving searches and take over writes. Applying the late deletion would lose the acknowledged writes that followed it.
-- **Why a window remains in a group.** Take a read that reaches east just after the cut. East has received the same messages whether or not the majority has
-  revoked the key since. So either every read waits for another region, or east answers under a lease and the revocation waits until that lease has expired.
-  The first gives up local reads. A lease from the leader must outlast a failover, so the second holds a revocation for 90 s when a member falls silent, where
-  catalog.md promises an answer once a majority has it. That would delay the answer, and end the access no sooner.
-- **Not tried.** Followers could confirm their keys to each other, without a leader. Their lease could then be shorter than a failover, and a revocation could wait
-  for it. That needs a new exchange between followers, which must also carry the revocations that one of them lacks.
-- **How to avoid it.** Give keys an expiration, and send `mark_restored` after every restore.
-- **Script.** `system-tests/cases/journal/restore_2_cut_off_follower_accepts_revoked_key.py`
+- **Kind.** Access. Trigger: a partition.
+- **Promise.** Requests need an unrevoked credential.
+- **How it showed.** East was cut off, and home revoked a key (200, since west had it). East served reads with the key for 90 s.
+- **Cause.** The revocation waited only for a majority, and east's confirmation came from the leader, so it had to outlast a failover.
+- **Fix.** From feature level 5, a member accepts keys under a 15 s lease from any majority. A revocation is answered once every node of every member has applied it, or that lease has expired. [Key leases](../key-leases.md) has the design, the rejected options and the cost.
+- **Same mistake.** A connected follower accepted the key for its lag after the 200, and the 404 of a retry waited for the majority only. Both now take the same wait.
+- **Earlier parts.** [keys-3](keys-3-isolated-member-accepts-revoked-key.md) set the limit of 90 s. [keys-1](keys-1-follower-forwards-revoked-key.md) ended forwarded writes with such a key.
+- **What remains** needs a deployment without a group: [revocation-1](revocation-1-follower-without-group-accepts-revoked-key.md) for keys, and [known-5](known-5-write-voids-deletion.md) for a write that keeps a deleted index.
+- **Test.** `KeyLeaseTest` and `system-tests/cases/journal/restore_2_cut_off_follower_accepts_revoked_key.py`.

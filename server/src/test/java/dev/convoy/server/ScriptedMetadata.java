@@ -161,6 +161,16 @@ public final class ScriptedMetadata implements MetadataService {
   }
 
   @Override
+  public CompletableFuture<List<String>> synchronizeRevocations() {
+    return synchronizeGroup().thenApply(_ -> List.of());
+  }
+
+  @Override
+  public long getKeysFreshAtNanos() {
+    return getCatalogFreshAtNanos();
+  }
+
+  @Override
   public CompletableFuture<?> synchronizeGroup() {
     return groupSynchronization;
   }

@@ -5,16 +5,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.server.admin.CertificateMonitor;
 import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.monitor.MonitorRegistry;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CertificateMonitorTest {
   @TempDir Path directory;
+
+  @Test
+  void reportsRevocationsThatTheNodeHasNotLoaded() throws Exception {
+    Path nodeDirectory =
+        SecurityFiles.openOrCreate(directory)
+            .writeNodeDirectory("home", "home-0", List.of("127.0.0.1"), Duration.ofDays(730));
+    Path revokedFile = Files.createFile(nodeDirectory.resolve("revoked.crt"));
+    var monitor = new MonitorRegistry("home", "home-0");
+    CertificateMonitor.register(
+        monitor,
+        ConfigParser.parse(
+                "security: {directory: ., revoked_certificates: revoked.crt}", nodeDirectory)
+            .security(),
+        InstantSource.system());
+    assertThat(monitor.listProblems()).isEmpty();
+
+    Files.write(revokedFile, Files.readAllBytes(nodeDirectory.resolve("node.crt")));
+
+    assertThat(monitor.listProblems())
+        .singleElement()
+        .matches(problem -> problem.getReason().contains("until it restarts"));
+  }
 
   @ParameterizedTest
   @CsvSource({

@@ -92,6 +92,9 @@ public enum Capability {
 
   /** The primary of a plain index answers id checks, which the writes to a split name send. */
   PLAIN_ID_CHECKS(FeatureLevel.CORRECTIONS),
+
+  /** The members of a group confirm each other's API keys, and a revocation waits for them. */
+  KEY_LEASES(FeatureLevel.CORRECTIONS),
   ;
 
   private final FeatureLevel level;

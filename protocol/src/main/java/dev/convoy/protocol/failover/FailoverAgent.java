@@ -35,6 +35,7 @@ public final class FailoverAgent {
   private final WriteAbility ability;
   private final FallbackRenewer fallbackRenewer;
   private final Leases leases = new Leases();
+  private final KeyLease keyLease = new KeyLease();
   private final WriteFence fence = new WriteFence();
   private LeaderAuthority authority = LeaderAuthority.NONE;
   private @Nullable ManualPromotion promotion;
@@ -93,6 +94,7 @@ public final class FailoverAgent {
       resumedAtNanos = nanos;
       leases.discardGrants();
       fallbackRenewer.recordResumption(nanos);
+      keyLease.discardConfirmations();
       completeness.awaitNewGrants(nanos);
       peers.resetIntervals();
       election = null;
@@ -159,7 +161,7 @@ public final class FailoverAgent {
         case PRE_VOTE -> response.setGranted(mayVote(transaction.getCluster(), request, nowNanos));
         case VOTE -> castVote(transaction, request, response, nowNanos);
         case SWITCHOVER -> fence.handleRequest(transaction, request, response, nowNanos);
-        case STATUS, UNRECOGNIZED -> {}
+        case STATUS, KEYS, UNRECOGNIZED -> {}
       }
       if (election == null
           && promotion == null
@@ -170,6 +172,7 @@ public final class FailoverAgent {
       }
       response.setIsAbleSuccessor(ability.isAbleSuccessor(transaction.getCluster(), nowNanos));
       Peers.addEpochs(transaction.getCluster(), request, response);
+      KeyLease.answerRequest(transaction.getState(), request, response, nowNanos, confirmedAtNanos);
     }
     return response
         .mergeFrom(Peers.createResponse(transaction.getCluster(), request).build())
@@ -202,6 +205,7 @@ public final class FailoverAgent {
     if (response == null || !answered || request.sentAtNanos() < resumedAtNanos) {
       return;
     }
+    keyLease.recordResponse(transaction, request, response);
     ClusterInfo cluster = transaction.getCluster();
     bootWait.recordResponse(request, response);
     ability.recordResponse(response);
@@ -238,6 +242,7 @@ public final class FailoverAgent {
     Completeness.trackLineage(transaction);
     Members.removeUnreachable(transaction);
     updateTimer(transaction.getCluster(), nowNanos);
+    KeyLease.removeArrivedChanges(transaction);
     bootWait.advance(transaction, ownGrant, nowNanos);
     RoleChanges.applyBatch(transaction);
     ownGrant.tick(transaction, nowNanos);
@@ -247,7 +252,12 @@ public final class FailoverAgent {
       renewAuthority(transaction, nowNanos);
     }
     ClusterInfo cluster = transaction.getCluster();
-    authority = new LeaderAuthority(leases.getHeldLease(), completeness.getTrustedLease(), true);
+    authority =
+        new LeaderAuthority(
+            leases.getHeldLease(),
+            completeness.getTrustedLease(),
+            keyLease.getConfirmedAtNanos(cluster),
+            true);
 
     ability.tick(cluster, peers, nowNanos);
     List<String> grantors =
@@ -264,9 +274,12 @@ public final class FailoverAgent {
           requestsLease ? FailoverMessage.Kind.LEASE : FailoverMessage.Kind.STATUS,
           nowNanos,
           request ->
-              requestsLease && !leases.holdsGrant(cluster, peer, nowNanos)
-                  ? request.setReleasedGrant(releasedGrant)
-                  : request);
+              KeyLease.addMarks(
+                  cluster,
+                  peer,
+                  requestsLease && !leases.holdsGrant(cluster, peer, nowNanos)
+                      ? request.setReleasedGrant(releasedGrant)
+                      : request));
     }
     return peers.takeRequests();
   }
@@ -303,6 +316,7 @@ public final class FailoverAgent {
     LeaderDiscovery.joinLineage(transaction, response);
     if (!transaction.getCluster().getCatalog().getLineage().equals(lineage)) {
       highestVotedEpoch = 0;
+      keyLease.discardConfirmations();
       restartTimers(nowNanos);
     }
     if (!observeMessage(transaction, response, /* isResponse= */ true, nowNanos)) {

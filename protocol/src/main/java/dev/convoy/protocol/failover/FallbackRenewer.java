@@ -175,7 +175,7 @@ public final class FallbackRenewer {
   }
 
   /** A member's boot or evidence of this cluster's restore needs a transaction first. */
-  private static boolean isFromKnownBoot(
+  static boolean isFromKnownBoot(
       ClusterInfo cluster, PeerRequest request, FailoverMessage response) {
     return response.getCluster().equals(request.cluster())
         && response.getLineage().equals(cluster.getCatalog().getLineage())

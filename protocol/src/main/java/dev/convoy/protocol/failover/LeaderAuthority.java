@@ -15,15 +15,23 @@ import dev.convoy.protocol.replication.CopyStatus;
  *
  * @param writeLease the majority's lease
  * @param trustedLease until when the leader is complete, provided that its state says so
+ * @param keysConfirmedAtNanos from {@link KeyLease}
  * @param isBootRecorded whether the committed state records the cluster's current boot
  */
 public record LeaderAuthority(
-    WriteLease writeLease, WriteLease trustedLease, boolean isBootRecorded) {
+    WriteLease writeLease,
+    WriteLease trustedLease,
+    long keysConfirmedAtNanos,
+    boolean isBootRecorded) {
   public static final LeaderAuthority NONE =
-      new LeaderAuthority(WriteLease.NONE, WriteLease.NONE, false);
+      new LeaderAuthority(WriteLease.NONE, WriteLease.NONE, CopyStatus.NEVER, false);
 
   LeaderAuthority withWriteLease(WriteLease lease) {
-    return new LeaderAuthority(lease, trustedLease, isBootRecorded);
+    return new LeaderAuthority(lease, trustedLease, keysConfirmedAtNanos, isBootRecorded);
+  }
+
+  LeaderAuthority withKeysConfirmedAt(long nanos) {
+    return new LeaderAuthority(writeLease, trustedLease, nanos, isBootRecorded);
   }
 
   /** Returns whether the controller may change the catalog, if {@code cluster} is in a group. */
@@ -65,6 +73,10 @@ public record LeaderAuthority(
     long freshAtNanos = getCatalogFreshAtNanos(cluster, confirmedAtNanos, mirroredAtNanos);
     if (freshAtNanos != CopyStatus.NEVER) {
       status.setCatalogAgeNanos(Math.max(0, nowNanos - freshAtNanos));
+    }
+    long keysFreshAtNanos = Math.min(confirmedAtNanos, keysConfirmedAtNanos);
+    if (keysFreshAtNanos != CopyStatus.NEVER) {
+      status.setKeysAgeNanos(Math.max(0, nowNanos - keysFreshAtNanos));
     }
     // The next Raft leader relies on every lease of this one ending within a lease of its start.
     long maxExpiryNanos =

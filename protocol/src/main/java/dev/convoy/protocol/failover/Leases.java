@@ -18,8 +18,9 @@ import java.util.function.Predicate;
  * The grants that this cluster holds as the leader.
  *
  * <p>In a group, any majority of grants lets it write, and a majority of trusted ones shows that no
- * other leader has written. Without a group it needs no grant to write, but a trusted one from
- * every follower for the same proof. Its own grant is always among them.
+ * other leader has written, together with one from each member that may lack the group. Without a
+ * group it needs no grant to write, but a trusted one from every follower for the same proof. Its
+ * own grant is always among them.
  */
 final class Leases {
   private static final long NO_EXPIRY = Long.MAX_VALUE;
@@ -89,11 +90,17 @@ final class Leases {
     }
     long grantedUntilNanos =
         Leadership.hasGroup(cluster) ? selectMajority(expiries) : expiries.getLast();
+    for (String grantor : Members.listGrantors(cluster)) {
+      if (Members.getMember(cluster, grantor).getMayLackGroup()
+          && !MemberReports.isExcluded(cluster, grantor)) {
+        grantedUntilNanos = Math.min(grantedUntilNanos, getExpiryNanos(cluster, grantor, true));
+      }
+    }
     return Math.min(grantedUntilNanos, heldLease.getExpiryNanos(cluster));
   }
 
   /** The leader's own grant completes the majority. */
-  private static long selectMajority(List<Long> latestFirst) {
+  static long selectMajority(List<Long> latestFirst) {
     return latestFirst.get((latestFirst.size() + 1) / 2 - 1);
   }
 

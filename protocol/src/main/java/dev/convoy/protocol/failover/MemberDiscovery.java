@@ -32,6 +32,7 @@ final class MemberDiscovery {
       // The response completes the sender's join, after which it could be promoted.
       if (message.getLeader().equals(cluster.getName()) && member.getFirstUuid().isEmpty()) {
         recordSender(transaction, message, message.getBoot().getFirst());
+        recordGroup(transaction, message, /* isResponse= */ false);
       }
     } else if (member.getBoot().equals(getSenderBoot(message))
         && !message.getLineage().equals(message.getClusterUuid())) {
@@ -76,6 +77,7 @@ final class MemberDiscovery {
         message,
         cluster.getLeadership().getBaseRound() == 0
             && (cluster.getBoot().getFirst() || !cluster.hasBoot()));
+    recordGroup(transaction, message, isResponse);
     if (message.getEpoch() == cluster.getEpoch()
         && Leadership.isLeader(cluster)
         && Members.listGrantors(cluster).contains(sender)) {
@@ -125,6 +127,16 @@ final class MemberDiscovery {
       String seeds = String.join(",", request.getControllerAddressesList());
       transaction.updateCluster(
           cluster -> cluster.getLeadershipBuilder().putAnnouncedSeeds(request.getCluster(), seeds));
+    }
+  }
+
+  /** Only a response shows that its sender has also seen this cluster's group. */
+  private static void recordGroup(
+      Transaction transaction, FailoverMessage message, boolean isResponse) {
+    ClusterInfo cluster = transaction.getCluster();
+    boolean lacksGroup = !LeaderDiscovery.hasSameMembers(cluster, message);
+    if (Leadership.hasGroup(cluster) && (lacksGroup || isResponse)) {
+      Members.setMayLackGroup(transaction, message.getCluster(), lacksGroup);
     }
   }
 

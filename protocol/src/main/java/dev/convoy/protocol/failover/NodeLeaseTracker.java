@@ -34,6 +34,7 @@ public final class NodeLeaseTracker {
   private static final long MAX_HEARTBEAT_GAP_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final VersionedTimes catalogFreshness = new VersionedTimes();
+  private final VersionedTimes keyFreshness = new VersionedTimes();
   private final VersionedTimes stateFreshness = new VersionedTimes();
 
   /** False while the newest Raft leader runs a release that announces no epoch. */
@@ -91,6 +92,11 @@ public final class NodeLeaseTracker {
       catalogFreshness.addTime(
           status.getStateVersion(),
           sentAtNanos + WriteLease.discountClockDrift(-status.getCatalogAgeNanos()));
+    }
+    if (status.hasKeysAgeNanos()) {
+      keyFreshness.addTime(
+          status.getStateVersion(),
+          sentAtNanos + WriteLease.discountClockDrift(-status.getKeysAgeNanos()));
     }
     if (status.hasStateAgeNanos()) {
       unleasedSinceNanos = Math.max(unleasedSinceNanos, sentAtNanos - status.getStateAgeNanos());
@@ -215,6 +221,14 @@ public final class NodeLeaseTracker {
   }
 
   /**
+   * Returns a time such that the node's state, read afterwards, refuses every API key whose
+   * revocation a majority of the group held before it, or {@link CopyStatus#NEVER}.
+   */
+  public long getKeysFreshAtNanos() {
+    return Math.max(catalogFreshness.getReachedNanos(), keyFreshness.getReachedNanos());
+  }
+
+  /**
    * Returns whether the node's state, read afterwards, holds every change that this cluster has
    * acknowledged to a user; see {@link CatalogLeases}.
    */
@@ -295,6 +309,7 @@ public final class NodeLeaseTracker {
     if (nanos > resumedAtNanos) {
       lease = WriteLease.NONE;
       catalogFreshness.clear();
+      keyFreshness.clear();
       stateFreshness.clear();
       resumedAtNanos = nanos;
     }
@@ -303,6 +318,7 @@ public final class NodeLeaseTracker {
   private void applyReachedVersions() {
     // An earlier state, which this node never saw, can have had another lineage.
     catalogFreshness.applyVersions(firstStateVersion, stateVersion);
+    keyFreshness.applyVersions(firstStateVersion, stateVersion);
     stateFreshness.applyVersions(firstStateVersion, stateVersion);
   }
 }

@@ -123,7 +123,7 @@ final class Peers {
         switch (kind) {
           case SWITCHOVER -> 20;
           case PRE_VOTE, VOTE -> 200;
-          case STATUS, LEASE, UNRECOGNIZED -> 400;
+          case STATUS, LEASE, KEYS, UNRECOGNIZED -> 400;
         });
   }
 

@@ -3,7 +3,9 @@ package dev.convoy.protocol.read;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.Json;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.replication.CopyStatus;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -49,12 +51,19 @@ public record Freshness(long stalenessNanos, boolean stale, boolean incomplete) 
         Math.min(stalenessNanos, UNBOUNDED - ageNanos) + ageNanos, stale, incomplete);
   }
 
-  public ObjectNode toJson() {
-    return Json.MAPPER
-        .createObjectNode()
-        .put("staleness_ms", getStalenessMillis())
-        .put("stale", stale)
-        .put("incomplete", incomplete);
+  /** Names the members whose writes the answer can lack although it is not incomplete. */
+  public ObjectNode toJson(ClusterInfo cluster) {
+    ObjectNode json =
+        Json.MAPPER
+            .createObjectNode()
+            .put("staleness_ms", getStalenessMillis())
+            .put("stale", stale)
+            .put("incomplete", incomplete);
+    List<String> excludedMembers = cluster.getLeadership().getExcludedMembersList();
+    if (!excludedMembers.isEmpty()) {
+      excludedMembers.forEach(json.putArray("excluded_members")::add);
+    }
+    return json;
   }
 
   public long getStalenessMillis() {

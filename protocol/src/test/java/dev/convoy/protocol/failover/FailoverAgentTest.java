@@ -113,6 +113,20 @@ class FailoverAgentTest {
     assertThat(listWritable()).containsExactly("east");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void membersConfirmTheirKeysWhileTheyReachAMajority(int regionCount) {
+    startGroup(regionCount, 0);
+    cutLinks.addAll(List.of(List.of("home", "west"), List.of("west", "home")));
+    runSeconds(100);
+    assertThat(regions.values()).allMatch(Region::holdsKeyLease);
+
+    isolate("west");
+    runSeconds(16);
+    assertThat(regions.values().stream().filter(region -> !region.holdsKeyLease()))
+        .containsExactly(regions.get("west"));
+  }
+
   @Test
   void skipsAClusterThatIsBehind() {
     startGroup(3, 0);
@@ -612,6 +626,11 @@ class FailoverAgentTest {
 
     ClusterInfo getCluster() {
       return fixture.getState().cluster();
+    }
+
+    boolean holdsKeyLease() {
+      return agent.getAuthority().keysConfirmedAtNanos()
+          >= getNanos() - KeyLease.DURATION.toNanos();
     }
 
     boolean isIncomplete() {

@@ -541,6 +541,32 @@ class MembershipWithoutGroupTest {
     assertThat(home.isIncomplete()).isFalse();
   }
 
+  @Test
+  void majorityDoesNotVouchForAMemberThatLacksTheGroup() {
+    var home = new Cluster("home", "east", "west");
+    var east = new Cluster("east", "home", "west");
+    east.commit(transaction -> Following.join(transaction, "home"));
+    Cluster west = startFollower("west");
+    runSeconds(5);
+    home.setGroup("home", "east", "west");
+    east.setGroup("home", "east", "west");
+    for (int second = 0; second < 20; second++) {
+      runSeconds(1);
+      assertThat(home.isIncomplete()).isFalse();
+    }
+
+    west.acceptsRequests = false;
+    west.sendsRequests = false;
+    west.agent.requestPromotion(false, nowNanos);
+    runSeconds(17);
+    assertThat(west.getInfo()).matches(Leadership::isLeader);
+    assertThat(home.isIncomplete()).isTrue();
+
+    home.acceptLoss();
+    runSeconds(5);
+    assertThat(home.isIncomplete()).isFalse();
+  }
+
   private Cluster startFollowerOfOrders(Cluster home) {
     Cluster east = startFollower("east");
     runSeconds(5);

@@ -13,11 +13,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reports the expiry of the certificates that the node loaded at its start. */
+/**
+ * Reports the expiry of the certificates that the node loaded at its start, and revocations that it
+ * has not loaded.
+ */
 public final class CertificateMonitor {
   private static final Duration MAX_WARNING_PERIOD = Duration.ofDays(14);
 
@@ -27,6 +32,12 @@ public final class CertificateMonitor {
       throws IOException {
     List<X509Certificate> certificates = new ArrayList<>();
     if (config.transportTls()) {
+      Path revokedFile = config.revokedCertificates();
+      if (revokedFile != null) {
+        byte[] loadedContent = Files.readAllBytes(revokedFile);
+        monitor.addHealthCheck(
+            "revoked_certificates", () -> findChange(revokedFile, loadedContent));
+      }
       certificates.addAll(
           readCertificates(config.directory().resolve(SecurityConfig.CERTIFICATE_FILE)));
       // During a rotation the file also holds the outgoing authority, whose expiry is harmless.
@@ -56,6 +67,17 @@ public final class CertificateMonitor {
     monitor.addGauge("convoy.certificate.expiry.timestamp.seconds", expiry::getEpochSecond);
     monitor.addHealthCheck(
         "certificate", () -> clock.instant().plus(warningPeriod).isAfter(expiry) ? problem : null);
+  }
+
+  private static @Nullable String findChange(Path revokedFile, byte[] loadedContent) {
+    try {
+      return Arrays.equals(Files.readAllBytes(revokedFile), loadedContent)
+          ? null
+          : "[%s] has changed, and the node accepts the newly revoked certificates until it restarts"
+              .formatted(revokedFile);
+    } catch (IOException failure) {
+      return "cannot read [security.revoked_certificates]: " + failure;
+    }
   }
 
   private static Instant getExpiry(X509Certificate certificate) {

@@ -60,7 +60,7 @@ public final class RestErrors {
     response.put("status", error.getStatus());
     if (error instanceof MissingTargetException missing) {
       // The Elasticsearch Java client cannot decode an error that has another object beside it.
-      details.set("_freshness", missing.freshness.toJson());
+      details.set("_freshness", missing.freshness);
     }
     return response;
   }

@@ -244,20 +244,29 @@ public final class MetadataNode implements MetadataService, Closeable {
 
   @Override
   public CompletableFuture<?> synchronizeState() {
-    return sendBarrier(/* awaitsGroup= */ false);
+    return sendBarrier(CommandRequest.newBuilder());
   }
 
   @Override
   public CompletableFuture<?> synchronizeGroup() {
-    return sendBarrier(/* awaitsGroup= */ true);
+    return sendBarrier(CommandRequest.newBuilder().setAwaitsGroup(true));
   }
 
-  private CompletableFuture<?> sendBarrier(boolean awaitsGroup) {
-    CommandRequest.Builder barrier =
-        CommandRequest.newBuilder()
-            .setCommand(Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()))
-            .setIsBarrier(true)
-            .setAwaitsGroup(awaitsGroup);
+  @Override
+  public CompletableFuture<List<String>> synchronizeRevocations() {
+    return sendBarrier(CommandRequest.newBuilder().setAwaitsGroup(true).setAwaitsRevocations(true))
+        .thenApply(CommandResult::getUnconfirmedClustersList);
+  }
+
+  @Override
+  public long getKeysFreshAtNanos() {
+    return heartbeats.getTracker().getKeysFreshAtNanos();
+  }
+
+  private CompletableFuture<CommandResult> sendBarrier(CommandRequest.Builder barrier) {
+    barrier
+        .setCommand(Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()))
+        .setIsBarrier(true);
     return sendWithRetries(barrier, COMMAND_TIMEOUT)
         .thenCompose(result -> waitForState(result, COMMAND_TIMEOUT));
   }

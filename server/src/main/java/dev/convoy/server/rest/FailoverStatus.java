@@ -11,6 +11,8 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.EpochProofs;
 import dev.convoy.protocol.controller.leadership.Leadership;
+import dev.convoy.protocol.controller.leadership.Members;
+import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.placement.Impairments;
 import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.Freshness;
@@ -18,6 +20,7 @@ import dev.convoy.protocol.read.UnindexedReads;
 import dev.convoy.server.metadata.MetadataNode;
 import dev.convoy.server.monitor.MonitorRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +42,7 @@ public record FailoverStatus(MetadataNode metadata) {
     monitor.addGauge(
         "convoy.failover.excluded.members",
         () -> getCluster().getLeadership().getExcludedMembersCount());
+    monitor.addInformationalHealthCheck("voided_deletion", this::findVoidedDeletions);
     monitor.addCriticalHealthCheck("writes", this::findWriteProblem);
     monitor.addHealthCheck(
         "throttled", () -> getImpairment() == Impairment.THROTTLED ? describeImpairment() : null);
@@ -71,6 +75,18 @@ public record FailoverStatus(MetadataNode metadata) {
 
   private @Nullable String describeImpairment() {
     return Impairments.describeCause(getImpairment());
+  }
+
+  /** Only the Raft leader reports them, since every node has the same catalog. */
+  private @Nullable String findVoidedDeletions() {
+    if (!metadata.getNodeName().equals(metadata.findControllerLeaderName())) {
+      return null;
+    }
+    List<String> names = PendingDeletions.listVoidedDeletions(metadata.getState());
+    return names.isEmpty()
+        ? null
+        : "another leader deleted the indices or streams %s, which keep their documents because a later leader wrote to them. Delete them again if you want them gone"
+            .formatted(FollowingProblems.listNames(names.stream()));
   }
 
   /** A follower is not meant to take writes. */
@@ -145,6 +161,10 @@ public record FailoverStatus(MetadataNode metadata) {
                 .getPathsList()
                 .forEach(
                     unindexed.addObject().put("index", index.getName()).putArray("paths")::add));
+    ArrayNode membersWithoutGroup = status.putArray("members_without_group");
+    cluster.getFailover().getGroupList().stream()
+        .filter(member -> Members.getMember(cluster, member).getMayLackGroup())
+        .forEach(membersWithoutGroup::add);
     return status;
   }
 

@@ -37,7 +37,7 @@ final class FollowingProblems {
                 cluster.getLeader(), listNames(keptIndices.stream().map(IndexInfo::getName)));
   }
 
-  private static List<String> listNames(Stream<String> names) {
+  static List<String> listNames(Stream<String> names) {
     return names.distinct().sorted().limit(MAX_NAME_COUNT).toList();
   }
 }

@@ -12,6 +12,7 @@ import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.client.Async;
 import dev.convoy.server.metadata.client.CommandBatches;
 import dev.convoy.server.metadata.client.MetadataService;
 import java.util.List;
@@ -69,11 +70,47 @@ record ApiKeyEndpoints(MetadataService metadata, KeyExpiry expiry) {
     return RestResponse.ofJson(response);
   }
 
+  /** A 404 waits for the other clusters too, since it can answer the retry of a revocation. */
   private CompletableFuture<RestResponse> deleteKey(RestRequest request) {
     Resource.Builder resource = createResource(request.getParameter("name"));
     return metadata
         .submit(Command.newBuilder().setDeleteResource(resource).build())
-        .thenApply(_ -> RestResponse.ofAcknowledgement());
+        .handle((_, failure) -> failure == null ? null : Async.unwrapFailure(failure))
+        .thenCompose(
+            failure -> {
+              if (failure == null) {
+                return metadata
+                    .synchronizeRevocations()
+                    .thenApply(ApiKeyEndpoints::describeRevocation);
+              }
+              return failure instanceof ConvoyException error && error.isNotFound()
+                  ? metadata
+                      .synchronizeRevocations()
+                      .thenCompose(
+                          clusters ->
+                              CompletableFuture.failedFuture(
+                                  clusters.isEmpty()
+                                      ? error
+                                      : error.withReason(
+                                          error.getReason()
+                                              + "; "
+                                              + describeUnconfirmed(clusters))))
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private static RestResponse describeRevocation(List<String> unconfirmedClusters) {
+    if (unconfirmedClusters.isEmpty()) {
+      return RestResponse.ofAcknowledgement();
+    }
+    ObjectNode body = Json.MAPPER.createObjectNode().put("acknowledged", false);
+    unconfirmedClusters.forEach(body.putArray("unconfirmed_clusters")::add);
+    return RestResponse.ofJson(body);
+  }
+
+  private static String describeUnconfirmed(List<String> unconfirmedClusters) {
+    return "the clusters %s may accept revoked API keys until they reach the leader"
+        .formatted(unconfirmedClusters);
   }
 
   private Credential.Expiration parseExpiration(JsonNode lifetime) {

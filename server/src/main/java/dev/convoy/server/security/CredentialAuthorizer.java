@@ -11,6 +11,7 @@ import dev.convoy.model.proto.ForwardedCredential;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.WritePatterns;
 import dev.convoy.protocol.controller.catalog.Revocations;
+import dev.convoy.protocol.failover.KeyLease;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.Grants;
 import dev.convoy.server.http.Privilege;
@@ -108,6 +109,11 @@ final class CredentialAuthorizer implements Authorizer {
           ErrorCode.CREDENTIALS_NOT_LOADED,
           "a restored cluster may lack revocations: API keys work again once the other clusters have"
               + " reported, or after POST /_failover/accept_loss with the admin secret");
+    }
+    if (resource != null && KeyLease.isSuperseded(state, resource)) {
+      throw new ConvoyException(
+          ErrorCode.CREDENTIALS_NOT_LOADED,
+          "another cluster has revoked or replaced the API key, and this cluster lacks that change");
     }
     return resource == null ? null : parsedCredentials.get(resource);
   }

@@ -14,7 +14,6 @@ import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.leadership.Members;
 import dev.convoy.protocol.controller.state.Transaction;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,21 +23,7 @@ import org.jspecify.annotations.Nullable;
  * been part of the acknowledging one.
  */
 public final class Revocations {
-  /** Exceeds the minute that a failover may take, so the members of a majority never reach it. */
-  public static final Duration MAX_CATALOG_STALENESS = Duration.ofSeconds(90);
-
   private Revocations() {}
-
-  /**
-   * Returns whether a node must refuse every API key, because a majority of its group may have
-   * revoked it more than {@link #MAX_CATALOG_STALENESS} ago. Without automatic failover, the outage
-   * of the leader alone makes a catalog stale, so no limit applies.
-   */
-  public static boolean isCatalogTooStale(ClusterInfo cluster, long freshAtNanos, long nowNanos) {
-    return Leadership.hasGroup(cluster)
-        && (Leadership.isLeader(cluster) || cluster.getFailover().getGroupConfirmed())
-        && freshAtNanos < nowNanos - MAX_CATALOG_STALENESS.toNanos();
-  }
 
   /** Returns null unless the key called {@code name} belongs to the leader's catalog. */
   public static @Nullable ForwardedCredential findForwardedCredential(

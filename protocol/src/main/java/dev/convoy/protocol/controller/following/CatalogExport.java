@@ -160,8 +160,8 @@ public final class CatalogExport {
 
   private static ClusterInfo.Builder exportCluster(ClusterState state) {
     ClusterInfo.Builder cluster = state.cluster().toBuilder().clearSettings();
-    if (cluster.getFailover().hasFrozenFollow()) {
-      cluster.getFailoverBuilder().clearFrozenFollow();
+    if (cluster.hasFailover()) {
+      cluster.getFailoverBuilder().clearFrozenFollow().clearMissingKeyChanges();
     }
     return cluster;
   }

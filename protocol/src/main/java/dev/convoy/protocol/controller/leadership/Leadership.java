@@ -215,6 +215,7 @@ public final class Leadership {
       if (!hasGroup(current)) {
         UnfollowedIndexGuard.checkGroupEntry(transaction.getState());
         MemberReports.distrustGrantsAtGroupEntry(transaction);
+        group.forEach(member -> Members.setMayLackGroup(transaction, member, true));
       }
     }
     boolean confirmed = !group.isEmpty() && isLeader(transaction.getCluster());

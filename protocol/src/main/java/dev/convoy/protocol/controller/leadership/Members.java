@@ -182,6 +182,14 @@ public final class Members {
     }
   }
 
+  /** Has no effect unless {@code name} is a recorded member. */
+  public static void setMayLackGroup(Transaction transaction, String name, boolean mayLack) {
+    Member known = transaction.getCluster().getLeadership().getMembersMap().get(name);
+    if (known != null && known.getMayLackGroup() != mayLack) {
+      updateMember(transaction, name, member -> member.setMayLackGroup(mayLack));
+    }
+  }
+
   public static void updateMember(
       Transaction transaction, String name, UnaryOperator<Member.Builder> change) {
     Member member = change.apply(getMember(transaction.getCluster(), name).toBuilder()).build();

@@ -44,6 +44,37 @@ public final class PendingDeletions {
     return findLatestDeletion(state, index).map(CatalogChange::getOrigin);
   }
 
+  /**
+   * On the leader, lists the streams and plain indices that keep documents of an index whose
+   * deletion another leader acknowledged. Reads only the oldest generation of a stream.
+   */
+  public static List<String> listVoidedDeletions(ClusterState state) {
+    if (!Leadership.isLeader(state.cluster())) {
+      return List.of();
+    }
+    return Stream.concat(
+            state.streams().values().stream()
+                .map(stream -> state.findIndex(stream.getIndexUuids(0))),
+            state.unfrozenIndices().values().stream()
+                .filter(index -> index.getStream().isEmpty() && ClusterState.isVisible(index)))
+        .filter(
+            index ->
+                index != null && !index.hasPendingDeletion() && hasOutlivedDeletion(state, index))
+        .map(ClusterState::getAccessName)
+        .sorted()
+        .toList();
+  }
+
+  private static boolean hasOutlivedDeletion(ClusterState state, IndexInfo index) {
+    return Stream.concat(
+            Stream.of(index),
+            index.getMergedUuidsList().stream()
+                .map(state::findIndex)
+                .filter(hidden -> hidden != null && !hidden.getIsJoinDeferred()))
+        .flatMap(part -> findLatestDeletion(state, part).stream())
+        .anyMatch(tombstone -> !tombstone.getIsExpiry());
+  }
+
   private static Optional<CatalogChange> findLatestDeletion(ClusterState state, IndexInfo index) {
     return Stream.concat(
             Stream.of(ChangeKeys.forDeletion(index)),

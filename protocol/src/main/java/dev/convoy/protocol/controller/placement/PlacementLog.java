@@ -41,6 +41,16 @@ public final class PlacementLog {
     recordPrimaryChange(transaction, "election", shard, target, reason);
   }
 
+  /** Records an election whose voters may have returned from volume snapshots. */
+  static void recordUnverifiedElection(Transaction transaction) {
+    addLine(
+        transaction,
+        "election without a majority of verified logs: after a crash nothing is lost, but disks"
+            + " that were restored from snapshots lack the later writes; in that case send POST"
+            + " /_failover/mark_restored",
+        1);
+  }
+
   /** Records a rollover from {@code previous} to {@code next} that no policy has asked for. */
   public static void recordEarlyRollover(
       Transaction transaction, IndexInfo previous, IndexInfo next, String reason) {

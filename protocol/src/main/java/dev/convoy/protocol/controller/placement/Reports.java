@@ -32,7 +32,10 @@ public final class Reports {
           ShardReconciler.reconcile(transaction, shard.clearOutgoingVoters());
       case REPAIR_FINISHED ->
           ShardReconciler.reconcile(transaction, shard.clearRepairTerm().clearAcceptsDataLoss());
-      case END_INCARNATION -> ShardRepairs.endIncarnation(transaction, report.getEndIncarnation());
+      case END_INCARNATION -> {
+        PlacementLog.recordUnverifiedElection(transaction);
+        ShardRepairs.endIncarnation(transaction, report.getEndIncarnation());
+      }
       // A primary ends no lease, and may not have seen one that the controller has just added.
       case LEASES ->
           transaction.putShard(

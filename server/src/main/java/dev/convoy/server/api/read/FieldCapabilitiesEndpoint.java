@@ -92,7 +92,9 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
     try {
       indices = TargetResolver.resolveIndices(admission.state(), request);
     } catch (ConvoyException error) {
-      throw error.isIndexNotFound() ? new MissingTargetException(error, catalog) : error;
+      throw error.isIndexNotFound()
+          ? new MissingTargetException(error, catalog, admission.state())
+          : error;
     }
     for (IndexInfo index : indices) {
       indicesByMapping
@@ -127,7 +129,7 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
                     name, describeField(name, includesUnmapped ? groups : mappedGroups));
               });
           json.writeEndObject();
-          json.writePOJOProperty("_freshness", catalog.toJson());
+          json.writePOJOProperty("_freshness", catalog.toJson(admission.state().cluster()));
           json.writeEndObject();
         });
   }

@@ -252,7 +252,7 @@ record GetEndpoints(ReadCoordinator coordinator) {
     if (!error.isIndexNotFound() && !error.hasCode(ErrorCode.RESOURCE_NOT_FOUND)) {
       return RestResponse.ofError(error);
     }
-    return RestResponse.ofError(new MissingTargetException(error, read.freshness()));
+    return RestResponse.ofError(new MissingTargetException(error, read.freshness(), read.state()));
   }
 
   private static RestResponse renderSource(Item item, CompletedRead<?> read) {

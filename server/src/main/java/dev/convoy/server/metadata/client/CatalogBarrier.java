@@ -5,9 +5,9 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.protocol.controller.catalog.Revocations;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
+import dev.convoy.protocol.failover.KeyLease;
 import dev.convoy.protocol.replication.CopyStatus;
 import java.time.Duration;
 import java.util.List;
@@ -127,24 +127,23 @@ public final class CatalogBarrier {
   }
 
   /**
-   * Fails if the catalog is too stale for API keys. A node that has just started waits for its
-   * first confirmation, which on a leader follows the wait after a boot.
+   * Fails if no majority has confirmed the API keys for too long. A node that has just started
+   * waits for its first confirmation, which on a leader follows the wait after a boot.
    */
   static CompletableFuture<?> waitForRevocations(MetadataService metadata, Executor executor) {
     return poll(
         () -> {
-          long freshAtNanos = metadata.getCatalogFreshAtNanos();
+          long freshAtNanos = metadata.getKeysFreshAtNanos();
           boolean isTooStale =
-              Revocations.isCatalogTooStale(
-                  metadata.getState().cluster(), freshAtNanos, System.nanoTime());
+              KeyLease.hasExpired(metadata.getState().cluster(), freshAtNanos, System.nanoTime());
           if (isTooStale && freshAtNanos != CopyStatus.NEVER) {
-            throw createRevocationError();
+            throw createRevocationError(metadata);
           }
           return !isTooStale;
         },
         FIRST_CONFIRMATION_TIMEOUT,
         executor,
-        CatalogBarrier::createRevocationError);
+        () -> createRevocationError(metadata));
   }
 
   /** Completes once {@code condition} holds, which is checked first on the calling thread. */
@@ -183,12 +182,12 @@ public final class CatalogBarrier {
     return false;
   }
 
-  private static ConvoyException createRevocationError() {
+  private static ConvoyException createRevocationError(MetadataService metadata) {
     return new ConvoyException(
         ErrorCode.CREDENTIALS_NOT_LOADED,
-        ("no leader with a majority of the failover group has confirmed this node's catalog in the"
+        ("no majority of the failover group has confirmed this node's API keys in the"
                 + " last %d s, so the API key may be revoked; the admin secret still works")
-            .formatted(Revocations.MAX_CATALOG_STALENESS.toSeconds()));
+            .formatted(KeyLease.getDuration(metadata.getState().cluster()).toSeconds()));
   }
 
   private static ConvoyException createLeaseError() {

@@ -11,6 +11,7 @@ import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.request.RequestLeases;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,15 @@ public interface MetadataService {
    * then also holds the catalog changes that it made before the call.
    */
   CompletableFuture<?> synchronizeGroup();
+
+  /**
+   * As {@link #synchronizeGroup}. On the leader, the other clusters then refuse every API key that
+   * was revoked before the call, except for those in the result.
+   */
+  CompletableFuture<List<String>> synchronizeRevocations();
+
+  /** See {@link NodeLeaseTracker#getKeysFreshAtNanos}. */
+  long getKeysFreshAtNanos();
 
   /**
    * Returns a {@link System#nanoTime} such that {@link #getState}, read afterwards, holds every

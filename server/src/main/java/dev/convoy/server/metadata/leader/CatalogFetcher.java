@@ -8,6 +8,7 @@ import dev.convoy.protocol.catalog.CatalogPoll;
 import dev.convoy.protocol.catalog.CatalogPoller;
 import dev.convoy.protocol.catalog.FollowerCatalogs;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.failover.RevocationBarrier;
 import dev.convoy.server.metadata.client.Async;
 import dev.convoy.server.metadata.client.LeaderClient;
 import dev.convoy.server.metadata.client.MessageParts;
@@ -29,6 +30,7 @@ final class CatalogFetcher implements CatalogPoller.Effects, Closeable {
 
   private final CommitLoop loop;
   private final RemoteClusters remotes;
+  private final RevocationBarrier revocationBarrier;
   private final SuspensionDetector suspensions;
   private final Async decoder;
   private final CatalogPoller poller = new CatalogPoller(this);
@@ -37,12 +39,14 @@ final class CatalogFetcher implements CatalogPoller.Effects, Closeable {
   CatalogFetcher(
       CommitLoop loop,
       RemoteClusters remotes,
+      RevocationBarrier revocationBarrier,
       SuspensionDetector suspensions,
       NodeExecutors executors) {
     this.suspensions = suspensions;
     decoder = new Async(executors, "catalog-decoder");
     this.loop = loop;
     this.remotes = remotes;
+    this.revocationBarrier = revocationBarrier;
   }
 
   /** Returns a time up to which the committed state holds the leader's catalog changes. */
@@ -57,7 +61,8 @@ final class CatalogFetcher implements CatalogPoller.Effects, Closeable {
   }
 
   void recordPoll(CatalogPoll poll) {
-    if (followers.recordPoll(poll)) {
+    boolean canEndWait = revocationBarrier.recordPoll(poll.reader(), poll.request());
+    if (followers.recordPoll(poll) || canEndWait) {
       loop.wakeUp();
     }
   }
@@ -103,7 +108,7 @@ final class CatalogFetcher implements CatalogPoller.Effects, Closeable {
     long sentAtNanos = getNanoTime();
     loop.runOnCompletion(
         MessageParts.fetchMessage(
-                fetchBytes(client, request),
+                fetchBytes(client, revocationBarrier.describeAppliedKeys(request)),
                 part -> fetchBytes(client, request.toBuilder().setNextPart(part).build()))
             .thenApplyAsync(
                 bytes -> MetadataCodec.decompress(bytes, CatalogResponse.newBuilder()).build(),

@@ -15,6 +15,7 @@ import dev.convoy.protocol.controller.leadership.RoleChanges;
 import dev.convoy.protocol.controller.leadership.UnfollowedIndexGuard;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
+import dev.convoy.protocol.failover.FallbackKeyLease;
 import dev.convoy.protocol.failover.FallbackRenewer;
 import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.ManualPromotion;
@@ -63,6 +64,8 @@ final class FailoverDriver implements Closeable {
   private final RemoteClusters remotes;
   private final ShardSurveyor surveyor;
   private final Supplier<ClusterInfo> committedCluster;
+  private final Supplier<ClusterState> committedState;
+  private final FallbackKeyLease fallbackKeyLease = new FallbackKeyLease();
   private final Async fallbackTimer;
   private volatile @Nullable FailoverAgent agent;
   private volatile DatedAuthority committedAuthority =
@@ -79,7 +82,8 @@ final class FailoverDriver implements Closeable {
       CommitLoop loop, LeaderContext context, RemoteClusters remotes, ShardSurveyor surveyor) {
     this.loop = loop;
     suspensions = context.suspensions();
-    committedCluster = () -> context.history().getState().cluster();
+    committedState = context.history()::getState;
+    committedCluster = () -> committedState.get().cluster();
     pipeline = new RenewalPipeline(committedCluster, loop::runAfterCommit);
     fallbackTimer = new Async(context.executors(), "lease-renewal");
     this.remotes = remotes;
@@ -104,11 +108,17 @@ final class FailoverDriver implements Closeable {
     LeaderAuthority extended =
         agent == null ? dated.authority : getRenewer().extendAuthority(dated.authority);
     return dated.resumedAtNanos == suspensions.getResumedAtNanos()
-        ? extended
-        : new LeaderAuthority(WriteLease.NONE, WriteLease.NONE, dated.authority.isBootRecorded());
+        ? fallbackKeyLease.extendAuthority(extended, committedCluster.get(), dated.resumedAtNanos)
+        : new LeaderAuthority(
+            WriteLease.NONE, WriteLease.NONE, CopyStatus.NEVER, dated.authority.isBootRecorded());
   }
 
   CompletableFuture<FailoverMessage> handleRequest(FailoverMessage request, long confirmedAtNanos) {
+    if (request.getKind() == FailoverMessage.Kind.KEYS) {
+      return CompletableFuture.completedFuture(
+          FallbackKeyLease.answerRequest(
+              committedState.get(), request, System.nanoTime(), confirmedAtNanos));
+    }
     FailoverMessage renewal =
         agent == null || !loop.isRunning()
             ? null
@@ -205,14 +215,26 @@ final class FailoverDriver implements Closeable {
       return;
     }
     for (PeerRequest request : getRenewer().tick(committedCluster.get(), System.nanoTime())) {
-      Consumer<@Nullable FailoverMessage> handler =
+      sendFallbackRequest(
+          request,
           response ->
-              getRenewer().handleResponse(committedCluster, request, response, System.nanoTime());
-      Async.addCallbacks(
-          fetchResponse(remotes.getClient(request.cluster()), request),
-          handler::accept,
-          _ -> handler.accept(null));
+              getRenewer().handleResponse(committedCluster, request, response, System.nanoTime()));
     }
+    for (PeerRequest request :
+        fallbackKeyLease.tick(
+            committedCluster.get(), committedAuthority.authority, System.nanoTime())) {
+      sendFallbackRequest(
+          request,
+          response -> fallbackKeyLease.handleResponse(committedState.get(), request, response));
+    }
+  }
+
+  private void sendFallbackRequest(
+      PeerRequest request, Consumer<@Nullable FailoverMessage> handler) {
+    Async.addCallbacks(
+        fetchResponse(remotes.getClient(request.cluster()), request),
+        handler::accept,
+        _ -> handler.accept(null));
   }
 
   private CompletableFuture<FailoverMessage> fetchResponse(

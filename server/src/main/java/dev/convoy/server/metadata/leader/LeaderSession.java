@@ -12,11 +12,13 @@ import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.leadership.Boots;
+import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
 import dev.convoy.protocol.failover.CatalogLeases;
 import dev.convoy.protocol.failover.DeletionBarrier;
 import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.LeadershipConfirmation;
+import dev.convoy.protocol.failover.RevocationBarrier;
 import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.request.LeaseGrant;
 import dev.convoy.server.metadata.client.Async;
@@ -40,6 +42,7 @@ public final class LeaderSession implements Closeable {
   private final FailoverDriver failover;
   private final LeadershipConfirmation confirmation;
   private final CatalogLeases catalogLeases;
+  private final RevocationBarrier revocationBarrier;
   private final DeletionBarrier deletionBarrier = new DeletionBarrier();
   private final RolloverPacer rolloverPacer = new RolloverPacer(System.nanoTime());
   private final StoreCommandPacer storePacer = new StoreCommandPacer(System.nanoTime());
@@ -50,12 +53,15 @@ public final class LeaderSession implements Closeable {
     this.context = context;
     confirmation = new LeadershipConfirmation(context.raftTerm());
     catalogLeases = new CatalogLeases(context.history().getState().version(), System.nanoTime());
+    revocationBarrier = new RevocationBarrier(catalogLeases);
     loop = new CommitLoop(context);
     surveyor = new ShardSurveyor(context.transport(), loop);
     impairments =
         new ImpairmentSurveyor(context.transport(), context.raft(), loop, context.detector());
     var remotes = new RemoteClusters(context);
-    catalogFetcher = new CatalogFetcher(loop, remotes, context.suspensions(), context.executors());
+    catalogFetcher =
+        new CatalogFetcher(
+            loop, remotes, revocationBarrier, context.suspensions(), context.executors());
     failover = new FailoverDriver(loop, context, remotes, surveyor);
     loop.start(
         controller -> failover.startAgent(controller, BootPoll.detectBoot(context).join()),
@@ -112,7 +118,13 @@ public final class LeaderSession implements Closeable {
     }
     if (request.getIsBarrier()) {
       // Barriers are frequent, and their receipts would evict those of changes.
-      return loop.confirmLeadership().thenCompose(_ -> completeBarrier(request.getAwaitsGroup()));
+      return loop.confirmLeadership()
+          .thenCompose(_ -> completeBarrier(request.getAwaitsGroup()))
+          .thenCompose(
+              result ->
+                  request.getAwaitsRevocations()
+                      ? waitForRevocations(result)
+                      : CompletableFuture.completedFuture(result));
     }
     if (DeletionBarrier.appliesTo(context.history().getState().cluster(), request.getCommand())) {
       CompletableFuture<CommandRequest> released = loop.createResult();
@@ -150,6 +162,20 @@ public final class LeaderSession implements Closeable {
     }
     CatalogMarks.findLastChange(state.cluster()).ifPresent(result::setCatalogOrigin);
     return catalogFetcher.waitForMajority(state.cluster(), result.build());
+  }
+
+  /** A follower revokes only its local keys, which no other cluster has. */
+  private CompletableFuture<CommandResult> waitForRevocations(CommandResult result) {
+    if (!Leadership.isLeader(context.history().getState().cluster())) {
+      return CompletableFuture.completedFuture(result);
+    }
+    CompletableFuture<CommandResult> released = loop.createResult();
+    revocationBarrier.waitForMembers(
+        System.nanoTime(),
+        members ->
+            released.complete(result.toBuilder().addAllUnconfirmedClusters(members).build()));
+    loop.wakeUp();
+    return released;
   }
 
   private CompletableFuture<CommandResult> submitCommand(CommandRequest request) {
@@ -298,6 +324,7 @@ public final class LeaderSession implements Closeable {
     }
     deletionBarrier.tick(
         controller.getState().cluster(), failover.getAuthority().writeLease(), nowNanos);
+    revocationBarrier.tick(context.history().getState(), nowNanos);
     failover.tick(controller);
     catalogFetcher.tick(controller);
     if (nowNanos - lastMaintenanceNanos >= MAINTENANCE_INTERVAL_NANOS) {

@@ -107,7 +107,7 @@ public record CompletedRead<R>(
   }
 
   public void renderFreshness(JsonGenerator json) {
-    json.writePOJOProperty("_freshness", freshness.toJson());
+    json.writePOJOProperty("_freshness", freshness.toJson(state.cluster()));
   }
 
   private String getIndexName(ShardId shardId) {

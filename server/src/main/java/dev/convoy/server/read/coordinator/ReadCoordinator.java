@@ -198,7 +198,7 @@ public record ReadCoordinator(
     try {
       planned = executor.tryPlanRead(budget, () -> planner.apply(state, catalog));
     } catch (ConvoyException error) {
-      throw error.isIndexNotFound() ? new MissingTargetException(error, catalog) : error;
+      throw error.isIndexNotFound() ? new MissingTargetException(error, catalog, state) : error;
     }
     if (planned == null) {
       executor.getMetrics().increment(ReadMetrics.Counter.RESTARTS);
