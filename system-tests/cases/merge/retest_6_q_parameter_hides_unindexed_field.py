@@ -4,7 +4,7 @@
 Promise: a search that can read such a field is incomplete, and gets 503 with max_staleness (tail-recovery.md).
 Steps: cut home off. Home acknowledges `pallet` in a new field. East is promoted and stores a number in that field. Heal.
 Send `_search?q=pallet` and `_count?q=pallet` with max_staleness=0.
-Expected: each finds home's document, or gets 503. Actual: both get 200 without it.
+Expected: each finds home's document, or gets 503.
 --control sends the same query in the body.
 """
 from common import Cluster, call_api, send_request

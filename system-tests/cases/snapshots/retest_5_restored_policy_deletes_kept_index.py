@@ -4,7 +4,7 @@
 Promise: a restore with include_global_state holds the indices whose policy it shortens, and a missing policy is the longest (lifecycle.md).
 Steps: take a snapshot while the policy `orders` deletes after 1 s, and delete that policy. Create an index that names it, which is kept.
 Restore another index with the global state.
-Expected: the index is held. Actual: it is deleted.
+Expected: the index is held.
 --control gives the policy a min_age of 30 days instead of deleting it.
 """
 from common import Cluster, call_api, send_request, wait_until

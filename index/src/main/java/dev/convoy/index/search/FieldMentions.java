@@ -65,7 +65,7 @@ public final class FieldMentions {
     boolean hasDefaultFields =
         ALL_FIELD_QUERIES.contains(type)
             && options.path("fields").isEmpty()
-            && !options.has("default_field");
+            && !options.hasNonNull("default_field");
     return type.equals("wrapper")
         || (hasDefaultFields
             && !(type.equals("query_string")

@@ -27,6 +27,7 @@ class FieldMentionsTest {
           true  | 'query':{'term':{'load.weight.unit':'kg'}}
           true  | 'query':{'bool':{'must_not':[{'range':{'mass':{'gt':1}}}]}}
           true  | 'query':{'query_string':{'query':'heavy'}}
+          true  | 'query':{'query_string':{'query':'heavy','default_field':null}}
           true  | 'query':{'query_string':{'query':'n:(1 2) -load.weight:3','default_field':'n'}}
           true  | 'query':{'multi_match':{'query':'heavy','fields':['lo*^2']}}
           true  | 'query':{'simple_query_string':{'query':'heavy'}}

@@ -44,13 +44,10 @@ public final class RetentionHolds {
 
   /**
    * Holds the indices that policy {@code policyName} keeps for less time than it did in {@code
-   * before}. A policy that was missing has promised no retention.
+   * before}. A policy that was missing kept its indices for good.
    */
   public static void holdShortenedIndices(
       Transaction transaction, ClusterState before, String policyName) {
-    if (LifecyclePolicies.findPolicyJson(before, policyName) == null) {
-      return;
-    }
     LifecyclePolicy former = new LifecyclePolicies(before).getPolicy(policyName);
     var policies = new LifecyclePolicies(transaction.getState());
     for (IndexInfo index : policies.listIndices(policyName).toList()) {
