@@ -4,6 +4,7 @@
 Usage: CONVOY=bin/convoy PYTHONPATH=system-tests/cases/lib check_power_loss.py [--nodes 3] [--store] [--seconds 150] [--seed 1] [--disk tracked]
 The seed fixes the choices of the main thread, but not the timing. --disk xfs or ext4 needs root, and --fill and --disk-failure need one of them.
 Exit status 1: an acknowledged write or catalog change is lost, copies differ, a node does not start, or the cluster does not become green.
+--idle-streams N adds streams that are rarely written, and a filler index whose writes make the log start and delete segments.
 --skip-fsync makes the library ignore the fsyncs of log segments, which must give exit status 1.
 """
 from __future__ import annotations
@@ -28,20 +29,23 @@ from power import DISK_KINDS, LoopDisk, Node, TrackedDisk, cut_power, enter_moun
 CRASH_POINTS = [("link", "/shards/", 2), ("unlink", "/shards/", 6), ("any", "/shards/", 40), ("any", "/shards/", 10), ("rename", "/shards/", 0),
                 ("rename", "/wal/", 0), ("unlink", "/wal/", 0), ("fsync", "/wal/", 200), ("any", ".tmp", 10), ("any", "/rebuilds/", 8),
                 ("any", "/scratch/", 8), ("fsync", "/raft/", 10), ("any", "/position", 3), ("any", "/terms/", 5), ("any", "sealed", 4)]
+CHECKPOINT_CRASH_POINTS = [("unlink", "/wal/", 1), ("unlink", "/wal/", 0), ("rename", "/wal/", 1), ("create", "/wal/", 1)]
 BOOT_CRASH_POINTS = [("any", "/", 80), ("any", "/wal/", 15), ("any", "/raft/", 25), ("any", "/boot", 3), ("any", "/shards/", 10), ("any", "/rebuilds/", 6)]
 MAPPINGS = {"properties": {"@timestamp": {"type": "date"}, "bulk": {"type": "long"}, "item": {"type": "long"}, "value": {"type": "long"},
                            "tag": {"type": "keyword"}, "padding": {"type": "binary"}}}
 BULK_SIZE, KEY_COUNT = 100, 400
+IDLE_STREAMS = "ev-idle-*"
 
 
 class Workload:
     """Each round writes one stream with ids and one without. Each key of the plain index has one writer, whose values increase."""
 
-    def __init__(self, nodes: list[Node], padding_bytes: int) -> None:
+    def __init__(self, nodes: list[Node], padding_bytes: int, idle_stream_count: int) -> None:
         self.nodes, self.padding_bytes, self.numbers = nodes, padding_bytes, itertools.count(1)
+        self.idle_streams = [f"ev-idle-{number}" for number in range(idle_stream_count)]
         # The clients' threads must not draw from the generator of the faults.
         self.random = random.Random(random.random())
-        self.bulks: dict[str, dict[int, list[int]]] = {}
+        self.bulks: dict[str, dict[int, list[int]]] = {IDLE_STREAMS: {}} if idle_stream_count else {}
         self.values: dict[str, set[int | None]] = collections.defaultdict(lambda: {None})
         self.templates: dict[int, int] = {}
         # After a failed link, a write with an unknown outcome can apply later than its successor.
@@ -63,6 +67,8 @@ class Workload:
         targets = [(self.write_events, stream) for stream in streams * 2] + [(self.write_keys, 0), (self.write_keys, 1), (self.change_catalog, 0), (self.maintain, streams)]
         for stream in streams:
             self.bulks.setdefault(stream, {})
+        if self.idle_streams:
+            targets += [(self.write_idle_stream, 0), (self.write_filler, 0)]
         self.stop_event.clear()
         self.threads = [threading.Thread(target=self.repeat, args=target, daemon=True) for target in targets]
         for thread in self.threads:
@@ -77,14 +83,25 @@ class Workload:
         for thread in self.threads:
             thread.join()
 
-    def write_events(self, stream: str) -> None:
+    def write_idle_stream(self, _: int) -> None:
+        """Its copies become idle with unflushed records, and its earlier generations freeze."""
+        stream = self.random.choice(self.idle_streams)
+        self.write_events(stream, IDLE_STREAMS)
+        if self.random.random() < 0.2:
+            self.send("POST", f"/{stream}/_rollover", timeout=4)
+        self.stop_event.wait(self.random.choice([0, 0.1, 1]))
+
+    def write_filler(self, _: int) -> None:
+        self.send("POST", "/filler/_doc?timeout=8s", {"padding": self.random.randbytes(1 << 19).hex()})
+
+    def write_events(self, stream: str, search_target: str | None = None) -> None:
         number = next(self.numbers)
         body = "".join('{"create":{%s}}\n{"@timestamp":%d,"bulk":%d,"item":%d,"tag":"t%d","padding":"%s"}\n' % (
             f'"_id":"{number}-{item}"' if stream.endswith("ids") else "", 1799020800000 + number, number, item, number,
             self.random.randbytes(self.padding_bytes // 2).hex()) for item in range(BULK_SIZE))
         status, response = self.send("POST", f"/{stream}/_bulk?timeout=8s", body)
         statuses = [item["create"]["status"] for item in response["items"]] if status == 200 else [status] * BULK_SIZE
-        self.bulks[stream][number] = [statuses.count(201), sum(code in (0, 201) or code >= 500 for code in statuses)]
+        self.bulks[search_target or stream][number] = [statuses.count(201), sum(code in (0, 201) or code >= 500 for code in statuses)]
         self.acknowledged_count += statuses.count(201)
 
     def write_keys(self, writer: int) -> None:
@@ -244,7 +261,7 @@ def run_rounds(options: argparse.Namespace) -> tuple[bool, str]:
 
     environment = {"POWER_SKIP_FSYNC": "1"} if options.skip_fsync else {"POWER_WRITE_FAULTS": "1"} if options.errors else {}
     with start_nodes(options.nodes, create_disk, options.store, environment) as nodes:
-        port, workload, cut_count = nodes[0].port, Workload(nodes, options.padding), 0
+        port, workload, cut_count = nodes[0].port, Workload(nodes, options.padding, options.idle_streams), 0
         call_api(port, "PUT", "/_cluster/settings", {"persistent": {"cluster.undelete.period": "0s", "cluster.generation.freeze_delay": "5s"}})
         call_api(port, "PUT", "/_index_template/ev", {"index_patterns": ["ev-*"], "data_stream": {}, "template": {
             "settings": {"index.number_of_shards": 2, "index.compaction.seal_delay": "2s"}, "mappings": MAPPINGS}})
@@ -253,6 +270,9 @@ def run_rounds(options: argparse.Namespace) -> tuple[bool, str]:
         for round_number in itertools.count():
             if time.monotonic() > deadline:
                 return False, f"{round_number} rounds, {cut_count} power losses of a node, {workload.acknowledged_count} acknowledged writes, none lost"
+            if options.idle_streams:
+                send_request(port, "DELETE", "/filler")
+                send_request(port, "PUT", "/filler", {"mappings": MAPPINGS})
             workload.start(round_number)
             time.sleep(random.uniform(1, 5))
             victims = random.sample(nodes, random.choice([1, min(2, len(nodes)), len(nodes), len(nodes)]))
@@ -271,6 +291,9 @@ def run_rounds(options: argparse.Namespace) -> tuple[bool, str]:
                     points = [(call, part, 3) for call in ("fsync", "write", "create", "link", "rename", "unlink", "open", "mkdir") for part in ("/shards/", "/shards/", "/")]
                     wait_for_crash_point(victims[0], points + [("any", "/raft/", 3)] * 8 + [("any", "/terms/", 4), ("any", "/rebuilds/", 8), ("any", "/scratch/", 4)], random.choice(["eio", "enospc"]), 2)
                 time.sleep(random.uniform(0, 3))
+            elif options.idle_streams:
+                time.sleep(random.uniform(3, 10))
+                wait_for_crash_point(victims[0], CHECKPOINT_CRASH_POINTS, random.choice(["stop", "stop_after"]), 15)
             else:
                 wait_for_crash_point(victims[0], CRASH_POINTS, random.choice(["stop", "stop_after"]), 10)
             if options.kill_first:
@@ -320,7 +343,7 @@ def run_rounds(options: argparse.Namespace) -> tuple[bool, str]:
             workload.errors.clear()
             if violations:
                 return True, "; ".join(violations)[:2000]
-            for stream in list(workload.bulks)[:-2 if round_number % 2 else -4]:
+            for stream in [name for name in workload.bulks if name != IDLE_STREAMS][:-2 if round_number % 2 else -4]:
                 send_request(port, "DELETE", f"/_data_stream/{stream}")
                 del workload.bulks[stream]
             if random.random() < 0.3:
@@ -354,6 +377,7 @@ if __name__ == "__main__":
     parser.add_argument("--damage", action="store_true", help="damage segment files of one running node in each round")
     parser.add_argument("--disk-failure", action="store_true", help="shut the file systems down while the nodes keep running")
     parser.add_argument("--kill-first", action="store_true", help="kill and restart the nodes shortly before each power loss")
+    parser.add_argument("--idle-streams", type=int, default=0)
     parser.add_argument("--skip-fsync", action="store_true")
     arguments = parser.parse_args()
     if arguments.disk == "tracked" and (arguments.fill or arguments.disk_failure):
