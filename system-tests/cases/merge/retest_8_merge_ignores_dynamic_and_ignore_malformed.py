@@ -5,7 +5,7 @@ Promise: a merged document is as if both clusters' operations had run in origin 
 earlier documents indexed (mappings.md).
 Steps: cut home off. In `opened`, home sets `dynamic` from false to true, and east then stores a new field. In `tightened`, home stores "17" in
 a number field, and east then stores a document and sets coerce=false with ignore_malformed. Heal, and search with max_staleness=0.
-Expected: each search finds its document, or is refused. Actual: both get 200 without it.
+Expected: each search finds its document, or is refused.
 --control sends the same requests in the same order to home, without a failover.
 """
 from common import Cluster, call_api, count_documents

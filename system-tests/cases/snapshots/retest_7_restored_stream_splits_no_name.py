@@ -4,7 +4,7 @@
 Promise: a read of a split name is incomplete (catalog.md), and only `partial` lets a restore end that (snapshots.md).
 Steps: cut home off. It creates the stream `ev-a`. East is promoted, lacks the template, and so creates a plain index `ev-a`. Heal.
 Take a snapshot of all indices, delete both parts, and restore them under their names.
-Expected: a read of `ev-a` with max_staleness=0 gets 503, as before. Actual: it gets 200 without home's event.
+Expected: a read of `ev-a` with max_staleness=0 gets 503, as before.
 --control leaves out the deletion and the restore.
 """
 from common import STREAM_TEMPLATE, Cluster, call_api, count_documents, write_events

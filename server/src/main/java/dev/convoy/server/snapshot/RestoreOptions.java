@@ -6,9 +6,11 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.DetachedIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
+import dev.convoy.protocol.controller.merge.PendingDeletions;
 import dev.convoy.protocol.controller.settings.Names;
 import dev.convoy.protocol.snapshot.StoredSnapshot;
 import dev.convoy.server.rest.RequestBodies;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,25 +89,35 @@ public record RestoreOptions(
   private void checkSplitNames(Map<String, List<DetachedIndex>> stored, Set<String> selected) {
     stored.forEach(
         (part, partIndices) -> {
-          String name = Names.getOriginalName(part);
-          IndexInfo renamed = partIndices.getFirst().getIndex();
-          if (name.equals(part) || !selected.contains(name) || renamed.getIsUnwrittenCopy()) {
-            return;
+          DetachedIndex first = partIndices.getFirst();
+          List<String> splitNames = new ArrayList<>(first.getAliasesList());
+          String originalName = Names.getOriginalName(part);
+          if (!originalName.equals(part)
+              && selected.contains(originalName)
+              && !first.getIndex().getIsUnwrittenCopy()
+              && predatesRename(
+                  requireNonNull(stored.get(originalName)).getFirst().getIndex(),
+                  first.getIndex())) {
+            splitNames.add(originalName);
           }
-          IndexInfo holder = requireNonNull(stored.get(name)).getFirst().getIndex();
-          boolean isSplit =
-              holder.getSourceUuid() != 0
-                  || CatalogMarks.ORIGIN_ORDER.compare(holder.getOrigin(), renamed.getOrigin())
-                      <= 0;
-          if (isSplit
-              && !(selected.contains(part)
-                  && renameTarget(name).equals(name)
-                  && renameTarget(part).equals(part))) {
-            throw ConvoyException.illegalArgument(
-                "a merge moved documents of [%s] to [%s]; restore both under those names, or set [partial]"
-                    .formatted(name, part));
+          for (String name : splitNames) {
+            if (selected.contains(name)
+                && !(selected.contains(part)
+                    && renameTarget(name).equals(name)
+                    && renameTarget(part).equals(part))) {
+              throw ConvoyException.illegalArgument(
+                  "documents that were written to [%s] are in [%s]; restore both under those names, or set [partial]"
+                      .formatted(name, part));
+            }
           }
         });
+  }
+
+  private static boolean predatesRename(IndexInfo holder, IndexInfo renamed) {
+    return holder.getSourceUuid() != 0
+        || CatalogMarks.ORIGIN_ORDER.compare(
+                PendingDeletions.getFirstOrigin(holder), renamed.getOrigin())
+            <= 0;
   }
 
   /** Returns the name under which the stream or index {@code name} is restored. */

@@ -15,7 +15,14 @@ public final class FieldTypeConflicts {
   private static final JsonMapper MAPPER = Json.createMapper(2 * Json.MAX_NESTING_DEPTH);
 
   private static final List<String> INDEXING_PARAMETERS =
-      List.of("analyzer", "normalizer", "scaling_factor", "null_value", "value");
+      List.of(
+          "analyzer",
+          "normalizer",
+          "scaling_factor",
+          "null_value",
+          "value",
+          "normalizer_filter",
+          "path");
 
   private FieldTypeConflicts() {}
 
@@ -58,10 +65,7 @@ public final class FieldTypeConflicts {
       JsonNode other,
       boolean inheritsIgnoring,
       Set<String> paths) {
-    boolean ignoresNewFields =
-        catalog.has("dynamic")
-            ? catalog.get("dynamic").asString().equals("false")
-            : inheritsIgnoring;
+    boolean ignoresNewFields = ignoresNewFields(catalog, inheritsIgnoring);
     for (String key : List.of("properties", "fields")) {
       for (Map.Entry<String, JsonNode> field : other.path(key).properties()) {
         JsonNode existing = catalog.path(key).get(field.getKey());
@@ -73,13 +77,58 @@ public final class FieldTypeConflicts {
             paths.add(path);
           }
         } else if (!existing.path("ignore_above").equals(definition.path("ignore_above"))
-            || isIndexed(existing) != isIndexed(definition)) {
+            || isIndexed(existing) != isIndexed(definition)
+            || dropsCoercibleValues(existing) != dropsCoercibleValues(definition)) {
           paths.add(path);
         } else {
           addDivergentPaths(path + ".", existing, definition, ignoresNewFields, paths);
         }
       }
     }
+  }
+
+  /**
+   * Returns the objects that ignore new fields in {@code catalogJson}, but not in {@code
+   * mergedJson}. Neither mapping names the fields that were ignored. The root's path is empty.
+   */
+  public static Set<String> listOpenedObjects(String catalogJson, String mergedJson) {
+    Set<String> paths = new TreeSet<>();
+    addOpenedObjects(
+        "", MAPPER.readTree(catalogJson), MAPPER.readTree(mergedJson), false, false, paths);
+    return paths;
+  }
+
+  private static void addOpenedObjects(
+      String path,
+      JsonNode catalog,
+      JsonNode merged,
+      boolean catalogInherits,
+      boolean mergedInherits,
+      Set<String> paths) {
+    boolean catalogIgnores = ignoresNewFields(catalog, catalogInherits);
+    boolean mergedIgnores = ignoresNewFields(merged, mergedInherits);
+    if (catalogIgnores && !mergedIgnores) {
+      paths.add(path);
+      return;
+    }
+    for (Map.Entry<String, JsonNode> field : catalog.path("properties").properties()) {
+      addOpenedObjects(
+          path.isEmpty() ? field.getKey() : path + "." + field.getKey(),
+          field.getValue(),
+          merged.path("properties").path(field.getKey()),
+          catalogIgnores,
+          mergedIgnores,
+          paths);
+    }
+  }
+
+  private static boolean ignoresNewFields(JsonNode object, boolean inherited) {
+    return object.has("dynamic") ? object.get("dynamic").asString().equals("false") : inherited;
+  }
+
+  private static boolean dropsCoercibleValues(JsonNode definition) {
+    return !definition.path("coerce").asBoolean(true)
+        && definition.path("ignore_malformed").asBoolean(false);
   }
 
   private static boolean isIndexed(JsonNode definition) {

@@ -83,6 +83,7 @@ public final class UnindexedPaths {
               FieldTypeConflicts.listConflictingPaths(mergedJson, remote.getMappingJson()));
       paths.addAll(
           FieldTypeConflicts.listDivergentPaths(local.getMappingJson(), remote.getMappingJson()));
+      paths.addAll(FieldTypeConflicts.listOpenedObjects(local.getMappingJson(), mergedJson));
       Command command = findMissingCommand(transaction.getState(), local.getUuid(), paths);
       if (command != null) {
         record(transaction, command.getRecordUnindexedValues());

@@ -214,9 +214,12 @@ public final class Restores {
             .addFormerUuids(index.getUuid());
     if (source.hasStream()) {
       target.getStreamBuilder().setName(request.getTarget());
-      renamed
-          .setStream(request.getTarget())
-          .setName(BackingIndexNames.replaceStreamName(index.getName(), request.getTarget()));
+      // The names of a recovered stream's generations show which name it splits.
+      if (!request.getTarget().equals(index.getStream())) {
+        renamed
+            .setStream(request.getTarget())
+            .setName(BackingIndexNames.replaceStreamName(index.getName(), request.getTarget()));
+      }
     } else {
       renamed.setName(request.getTarget());
     }

@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +22,8 @@ class FieldTypeConflictsTest {
           {'type':'keyword','fields':{'b':{'type':'text'}}} | {'type':'keyword'}        | ``
           {'type':'keyword','ignore_above':8}  | {'type':'keyword'}                     | a
           {'type':'keyword','index':false}     | {'type':'keyword'}                     | a
+          {'type':'long','coerce':false,'ignore_malformed':true} | {'type':'long'}      | a
+          {'type':'long','coerce':false}       | {'type':'long'}                        | ``
           {'type':'keyword','index':true}      | {'type':'keyword'}                     | ``
           """)
   void listsThePathsThatOnlyOneSideIndexes(String catalog, String other, String expectedPaths) {
@@ -28,6 +31,17 @@ class FieldTypeConflictsTest {
             String.join(
                 ",", FieldTypeConflicts.listDivergentPaths(wrapField(catalog), wrapField(other))))
         .isEqualTo(expectedPaths);
+  }
+
+  @Test
+  void listsAnObjectOnlyIfTheMergeEndsItsIgnoringOfNewFields() {
+    String closed = wrapField("{'dynamic':false}");
+    String open = wrapField("{}");
+
+    assertThat(FieldTypeConflicts.listOpenedObjects(closed, open)).containsExactly("a");
+    assertThat(FieldTypeConflicts.listOpenedObjects(open, closed)).isEmpty();
+    assertThat(FieldTypeConflicts.listOpenedObjects("{\"dynamic\":false}", "{}"))
+        .containsExactly("");
   }
 
   private static String wrapField(String definition) {
