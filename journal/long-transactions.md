@@ -41,3 +41,4 @@ The script of overload-4 on one core of an otherwise busy machine:
 |---|---|---|---|
 | 0.4.0 | 6 | 66.7 s | 21,601 |
 | With the renewer, and the thread priorities of 0.4.0 | 1 | 38.6 s | 72,512 |
+| The same, with 48 search clients instead of 24 | 1 | 53.0 s | 64,000 |
