@@ -1,6 +1,6 @@
 # bounds-1: the JSON parser keeps long member names until the node runs out of heap
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the limits. Kind: crash, and slow writes. Takes: one client with unusual but valid documents, or with refused searches. Breaks the [heap budgets](../../docs/limits.md#heap-budgets).
 - **Steps.** Send requests of 4 MB, one at a time, each with 80 new member names of 49,000 bytes.
@@ -9,6 +9,8 @@ Status: open
 - **With short names.** 100,000 documents with one distinct key each in a `flattened` field took 11.7 s, against 1.0 s with the same key. A bulk of 838,860 action lines with distinct unknown parameters held a `request-worker` for 88 s.
 - **Cause** (class histogram, thread dump). The factories of `Json.createMapper` canonicalize names. Jackson's shared `ByteQuadsCanonicalizer` keeps thousands of them, of up to 50,000 bytes, as strings and again as integers.
   A parser that meets a new name first copies the whole table, and copies the area of long names again whenever it grows.
-- **Suggested fix.** Disable `JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES`, and check that byte offsets of tokens still work, or replace the factory once its table is large.
 - **Same mistake** (read). `JsonReformatter`, `Mapping.STORED_MAPPER` and `FieldTypeConflicts` each have a table of their own. Backups and followers fill theirs whenever they parse such a source.
+- **Fix.** Every mapper uses `BoundedNamesJsonFactory`. An input over 4 KiB gets name tables of its own, and the shared ones are replaced after 2,000 additions, so they hold at most about 24 MB. `BoundedNamesJsonFactoryTest` has the rule.
+- **Rejected.** Turning the tables off: Jackson then parses bytes through a reader, which reports no byte offsets.
+- **Cost.** A long input allocates its names again. A document with a new name still copies the shared table, which is now a third as large at most. Neither was timed.
 - **Test.** `system-tests/cases/memory/bounds_1_parser_retains_member_names.py`, with a heap of 512 MiB.

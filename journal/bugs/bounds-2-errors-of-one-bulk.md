@@ -1,6 +1,6 @@
 # bounds-2: the errors of one bulk end the node
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the limits. Kind: crash. Takes: one request of 5 MB, with a long field or index name. Breaks the [heap budgets](../../docs/limits.md#heap-budgets).
 - **Steps.** Send as many tiny items as the limit allows. Let each fail in a multi-field whose name has 4,000 characters, or name an invalid index of 5,000 characters in the URL.
@@ -8,7 +8,7 @@ Status: open
   With short names the node survived, also with 800,000 errors that quote a Russian sentence.
 - **Cause** (read). `WriteEndpoints.writeItems` reserves 512 bytes per item, but an error's reason has no bound: it holds the field's path or the URL's name, which the item's own bytes do not pay for.
   `WriteResponses.formatBulk` then builds one `StringBuilder`, a `String` and a byte array, and only the finished response is charged. One character outside Latin-1 doubles the first two.
-- **Suggested fix.** Refuse a default target over 255 bytes before parsing. Shorten the names in an item's reason where it is created. Render bytes, and drop the errors' details once the response exceeds its reservation.
 - **Same mistake.** [bounds-3](bounds-3-mget-repeats-index-name.md). Not tried: the results of a forwarded bulk, and the failures of `_delete_by_query`.
 - **Also seen.** A bulk with the greatest number of items takes all of `write_items`, so every other write on that node got 429 for 6 to 29 s. That budget keeps no sixteenth for small requests.
+- **Fix.** `WriteResult.Failure` cuts a reason to 512 characters, wherever the item has failed. A large response is encoded in parts, and its later reasons are cut to 96. A name of over 512 bytes in the path gets 400.
 - **Test.** `system-tests/cases/memory/bounds_2_errors_of_one_bulk.py`

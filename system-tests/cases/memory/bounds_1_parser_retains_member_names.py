@@ -4,7 +4,6 @@
 Steps: one client sends up to 140 searches of 2 MB, one at a time. Each has 40 new member names of 49,000 bytes, and gets 400.
 With --documents it stores them in an index without dynamic fields instead. The control repeats the same 40 names.
 Expected: the node keeps running.
-The bug: the JSON parser's shared symbol table keeps up to 6,000 names of any length, and the node exits with OutOfMemoryError.
 """
 import sys
 

@@ -4,7 +4,6 @@
 Steps: send two bulks of 200,000 tiny documents, whose items all fail. The first has a value that a multi-field with a name of
 4,000 characters refuses. The URL of the second names an invalid index of 5,000 characters. The control has names of 50.
 Expected: 200 with 400 for each item, 400 or 429.
-The bug: the errors and the response repeat the name in no budget, and either bulk makes the node exit with OutOfMemoryError.
 """
 from _limits import Result, send_for_status
 from _memory import IS_CONTROL, check_survival, create_index, run_case

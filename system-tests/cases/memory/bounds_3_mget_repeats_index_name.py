@@ -3,7 +3,6 @@
 
 Steps: send one _mget of 10,000 ids, whose URL names a missing index of 100,000 characters. The control names one of 255.
 Expected: 200 with an error for each item, 400 or 429.
-The bug: each item's error and the response repeat the name in no budget, and the node exits with OutOfMemoryError.
 """
 from _limits import Result, send_for_status
 from _memory import IS_CONTROL, check_survival, run_case

@@ -4,7 +4,6 @@
 Steps: four clients each send a bulk with timeout=2s of 10 million lines that are no JSON, and close their connections after 5 s.
 Then send a valid bulk of 2 MB. In the control the lines are blank.
 Expected: the valid bulk is answered within MAX_WRITE_SECONDS.
-The bug: each line costs over 10 us and counts towards no limit, so all request workers are busy for minutes.
 """
 import time
 

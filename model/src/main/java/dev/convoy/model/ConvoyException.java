@@ -52,6 +52,18 @@ public class ConvoyException extends RuntimeException {
     return new ConvoyException(code, status, type, newReason);
   }
 
+  /** Returns an error whose reason has at most {@code maxLength} chars of its start and its end. */
+  public ConvoyException withShortReason(int maxLength) {
+    if (reason.length() <= maxLength) {
+      return this;
+    }
+    int partLength = (maxLength - "...".length()) / 2;
+    // A step there and back ends on the border of a code point.
+    int headEnd = reason.offsetByCodePoints(partLength + 1, -1);
+    int tailStart = reason.offsetByCodePoints(reason.length() - partLength - 1, 1);
+    return withReason(reason.substring(0, headEnd) + "..." + reason.substring(tailStart));
+  }
+
   public ErrorCode getCode() {
     return code;
   }

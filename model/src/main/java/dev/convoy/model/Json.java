@@ -26,11 +26,12 @@ public final class Json {
 
   public static JsonMapper createMapper(int maxNestingDepth) {
     return JsonMapper.builder(
-            JsonFactory.builder()
-                .streamReadConstraints(
-                    StreamReadConstraints.builder().maxNestingDepth(maxNestingDepth).build())
-                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                .build())
+            new BoundedNamesJsonFactory(
+                JsonFactory.builder()
+                    .streamReadConstraints(
+                        StreamReadConstraints.builder().maxNestingDepth(maxNestingDepth).build())
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .build()))
         .build();
   }
 

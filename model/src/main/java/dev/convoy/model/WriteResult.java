@@ -6,7 +6,16 @@ public sealed interface WriteResult {
   record Success(Outcome outcome, long epoch, long term, long seqNo, long version)
       implements WriteResult {}
 
-  record Failure(ConvoyException error) implements WriteResult {}
+  /**
+   * A reason can quote names of any length for each item of a bulk, so a long one loses its middle.
+   */
+  record Failure(ConvoyException error) implements WriteResult {
+    private static final int MAX_REASON_LENGTH = 512;
+
+    public Failure {
+      error = error.withShortReason(MAX_REASON_LENGTH);
+    }
+  }
 
   /** The {@code result} field of a write response. */
   enum Outcome {

@@ -1,5 +1,6 @@
 package dev.convoy.server.http;
 
+import dev.convoy.model.BoundedNamesJsonFactory;
 import dev.convoy.model.Json;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -18,16 +19,17 @@ final class JsonReformatter {
   /** Stored sources have passed their own limits, and a response nests them more deeply. */
   private static final JsonMapper MAPPER =
       new JsonMapper(
-          JsonFactory.builder()
-              .streamReadConstraints(
-                  StreamReadConstraints.builder()
-                      .maxNumberLength(Integer.MAX_VALUE)
-                      .maxNameLength(Integer.MAX_VALUE)
-                      .maxStringLength(Integer.MAX_VALUE)
-                      .build())
-              .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-              .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
-              .build());
+          new BoundedNamesJsonFactory(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNumberLength(Integer.MAX_VALUE)
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .build())
+                  .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+                  .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+                  .build()));
 
   private final JsonParser parser;
   private final JsonGenerator generator;

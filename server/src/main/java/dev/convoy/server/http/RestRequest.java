@@ -33,6 +33,8 @@ public record RestRequest(
     long receivedNanos,
     Executor executor,
     RequestContext context) {
+  /** A name has up to 255 bytes, to which a backing or recovered index adds its affixes. */
+  private static final int MAX_TARGET_BYTES = 512;
 
   private static final int MAX_EMPTY_BODY_BYTES = 64;
   private static final Pattern EMPTY_BODY = Pattern.compile("\\uFEFF?\\s*(\\{\\s*}\\s*)?");
@@ -56,6 +58,19 @@ public record RestRequest(
 
   public @Nullable String findParameter(String name) {
     return parameters.get(name);
+  }
+
+  /**
+   * Returns the name in the path of a request whose items may omit theirs, or null. Fails with 400
+   * if no index can have its length, since the response would repeat it for each item.
+   */
+  public @Nullable String findDefaultTarget() {
+    String target = findParameter("target");
+    if (target != null && target.getBytes(StandardCharsets.UTF_8).length > MAX_TARGET_BYTES) {
+      throw ConvoyException.illegalArgument(
+          "the index name in the path exceeds %d bytes".formatted(MAX_TARGET_BYTES));
+    }
+    return target;
   }
 
   public String getParameter(String name) {

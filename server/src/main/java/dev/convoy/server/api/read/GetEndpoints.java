@@ -132,7 +132,7 @@ record GetEndpoints(ReadCoordinator coordinator) {
     List<JsonNode> ids = Options.toList(body.get("ids"));
     ReadRoutes.checkItemCount("docs", documents.size() + ids.size());
     ids.forEach(id -> documents.add(Json.MAPPER.createObjectNode().set("_id", id)));
-    String target = request.findParameter("target");
+    String target = request.findDefaultTarget();
     List<Item> items = new ArrayList<>();
     for (JsonNode node : documents) {
       Options document =

@@ -24,6 +24,7 @@ public final class BulkParser {
   private final ByteBuf searchableBody;
   private final PlainActionScanner scanner;
   private final String defaultTarget;
+  private final int maxItemCount;
 
   // The current line, which is never blank. It is past the body when lineStart == body.length.
   private int lineStart;
@@ -42,10 +43,15 @@ public final class BulkParser {
 
   private int previousLineNumber;
 
+  /** How many more items the limit allows. Skipped lines count too, because each may be parsed. */
+  private int remainingItemCount;
+
   /** The last unknown action name. A client that misspells one line usually repeats it. */
   private @Nullable String unknownName;
 
-  private BulkParser(byte[] body, String defaultTarget) {
+  private BulkParser(byte[] body, String defaultTarget, int maxItemCount) {
+    this.maxItemCount = maxItemCount;
+    this.remainingItemCount = maxItemCount;
     this.body = body;
     this.searchableBody = Unpooled.wrappedBuffer(body);
     this.scanner = new PlainActionScanner(body);
@@ -54,16 +60,11 @@ public final class BulkParser {
 
   /** {@code defaultTarget} is empty if the path names none. */
   public static List<BulkItem> parse(byte[] body, String defaultTarget, int maxItemCount) {
-    var parser = new BulkParser(body, defaultTarget);
+    var parser = new BulkParser(body, defaultTarget, maxItemCount);
     List<BulkItem> items = new ArrayList<>();
     parser.advanceLine();
     while (parser.hasLine() || parser.appendedAction != null) {
-      if (items.size() == maxItemCount) {
-        throw new ConvoyException(
-            ErrorCode.CONTENT_TOO_LONG,
-            "bulk exceeds the limit of %d items; split it into smaller requests"
-                .formatted(maxItemCount));
-      }
+      parser.countItem();
       items.add(parser.readItem());
     }
     if (items.isEmpty()) {
@@ -74,6 +75,15 @@ public final class BulkParser {
 
   static boolean isWhitespace(byte value) {
     return value == ' ' || value == '\r' || value == '\t';
+  }
+
+  private void countItem() {
+    if (remainingItemCount-- == 0) {
+      throw new ConvoyException(
+          ErrorCode.CONTENT_TOO_LONG,
+          "bulk exceeds the limit of %d items; split it into smaller requests"
+              .formatted(maxItemCount));
+    }
   }
 
   private BulkItem readItem() {
@@ -169,9 +179,10 @@ public final class BulkParser {
       if (sourcelessLineNumber != 0) {
         sourcelessLineNumber = 0;
         ambiguousSourceLineNumber = mayBeMalformedAction() ? lineNumber : 0;
-      } else if (body[lineStart] == '{' || parseAction().isWellFormed()) {
+      } else if (body[lineStart] == '{' || (startsObject() && parseAction().isWellFormed())) {
         return;
       } else {
+        countItem();
         sourcelessLineNumber = lineNumber;
       }
       advanceLine();
@@ -183,13 +194,22 @@ public final class BulkParser {
    * index, or a repetition of {@link #unknownName}.
    */
   private boolean isAtAction() {
-    if (!hasLine()) {
+    if (!hasLine() || !startsObject()) {
       return false;
     }
     BulkAction action = parseAction();
     return action.problem == null
         || (action.isWellFormed() && (action.id != null || action.target != null))
         || (unknownName != null && unknownName.equals(action.name));
+  }
+
+  /** Rules an action out without a parser, whose exception costs 10 us. */
+  private boolean startsObject() {
+    int index = lineStart;
+    while (isWhitespace(body[index])) {
+      index++;
+    }
+    return body[index] == '{';
   }
 
   private boolean mayBeMalformedAction() {

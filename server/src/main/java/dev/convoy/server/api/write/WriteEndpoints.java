@@ -28,6 +28,7 @@ import dev.convoy.server.write.WriteOptions;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -123,7 +124,10 @@ final class WriteEndpoints {
     int maxItemCount =
         (int) Math.min(MAX_BULK_ITEMS, itemBudget.getLimitBytes() / ITEM_OVERHEAD_BYTES);
     List<BulkItem> items =
-        BulkParser.parse(request.body(), request.getParameter("target", ""), maxItemCount);
+        BulkParser.parse(
+            request.body(),
+            Objects.requireNonNullElse(request.findDefaultTarget(), ""),
+            maxItemCount);
     long parsedNanos = stages.finishStage(WriteStage.PARSE, receivedNanos);
     // The results can arrive before the routing thread has recorded its end.
     var routedNanos = new AtomicLong(parsedNanos);

@@ -8,7 +8,9 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestResponse;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +24,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteResponses {
   private static final int TYPICAL_ITEM_BYTES = 224;
+
+  /**
+   * A longer response is encoded in parts, since a builder and its string take up to 6 B per char.
+   */
+  private static final int MAX_PART_LENGTH = 1 << 20;
+
+  /** After this many parts, the reasons of a response's errors are cut. */
+  private static final int MAX_DETAILED_PART_COUNT = 16;
+
+  private static final int SHORT_REASON_LENGTH = 96;
+
   private static final Map<WriteResult.Outcome, String> OUTCOME_NAMES =
       new EnumMap<>(WriteResult.Outcome.class);
 
@@ -49,16 +62,25 @@ public final class WriteResponses {
       List<BulkItem> items, CheckpointToken token, long tookMillis, Format format) {
     boolean hasErrors =
         items.stream().anyMatch(item -> item.getResult() instanceof WriteResult.Failure);
-    var json = new StringBuilder(items.size() * TYPICAL_ITEM_BYTES);
+    var json = new StringBuilder(Math.min(items.size() * TYPICAL_ITEM_BYTES, MAX_PART_LENGTH));
+    List<byte[]> parts = new ArrayList<>();
     json.append("{\"took\":").append(tookMillis).append(",\"errors\":").append(hasErrors);
     json.append(",\"items\":[");
     for (int i = 0; i < items.size(); i++) {
       BulkItem item = items.get(i);
       json.append(i == 0 ? "{\"" : ",{\"").append(getActionName(item)).append("\":{");
-      appendItem(json, item, format);
+      appendItem(
+          json,
+          item,
+          format,
+          parts.size() < MAX_DETAILED_PART_COUNT ? Integer.MAX_VALUE : SHORT_REASON_LENGTH);
       json.append(",\"status\":").append(getStatus(item)).append("}}");
+      if (json.length() > MAX_PART_LENGTH) {
+        parts.add(json.toString().getBytes(StandardCharsets.UTF_8));
+        json.setLength(0);
+      }
     }
-    return finishResponse(200, json.append(']'), token, format);
+    return finishResponse(200, parts, json.append(']'), token, format);
   }
 
   static RestResponse formatDocument(BulkItem item, CheckpointToken token, Format format) {
@@ -66,8 +88,8 @@ public final class WriteResponses {
       return RestResponse.ofError(error);
     }
     var json = new StringBuilder(TYPICAL_ITEM_BYTES).append('{');
-    appendItem(json, item, format);
-    return finishResponse(getStatus(item), json, token, format);
+    appendItem(json, item, format, Integer.MAX_VALUE);
+    return finishResponse(getStatus(item), List.of(), json, token, format);
   }
 
   public static int getStatus(BulkItem item) {
@@ -92,16 +114,28 @@ public final class WriteResponses {
   }
 
   private static RestResponse finishResponse(
-      int status, StringBuilder json, CheckpointToken token, Format format) {
+      int status,
+      List<byte[]> earlierParts,
+      StringBuilder json,
+      CheckpointToken token,
+      Format format) {
     String checkpoint = token.format();
     if (format.hasCheckpoint) {
       json.append(",\"_checkpoint\":\"").append(checkpoint).append('"');
     }
-    return RestResponse.ofJson(status, json.append('}').toString().getBytes(StandardCharsets.UTF_8))
-        .withCheckpoint(token, checkpoint);
+    byte[] body = json.append('}').toString().getBytes(StandardCharsets.UTF_8);
+    if (!earlierParts.isEmpty()) {
+      var whole =
+          ByteBuffer.allocate(
+              earlierParts.stream().mapToInt(part -> part.length).sum() + body.length);
+      earlierParts.forEach(whole::put);
+      body = whole.put(body).array();
+    }
+    return RestResponse.ofJson(status, body).withCheckpoint(token, checkpoint);
   }
 
-  private static void appendItem(StringBuilder json, BulkItem item, Format format) {
+  private static void appendItem(
+      StringBuilder json, BulkItem item, Format format, int maxReasonLength) {
     BulkItem.Destination destination = item.getDestination();
     String id = item.getWrite().id();
     appendString(
@@ -119,7 +153,9 @@ public final class WriteResponses {
         appendString(json, id);
         json.append(",\"error\":")
             .append(
-                RestErrors.formatCause(format.hasSourceInErrors ? error : removeDetails(error)));
+                RestErrors.formatCause(
+                    (format.hasSourceInErrors ? error : removeDetails(error))
+                        .withShortReason(maxReasonLength)));
       }
       case WriteResult.Success success -> {
         appendSuccess(json, Objects.requireNonNull(destination), id, success);
