@@ -151,7 +151,7 @@ class RecordedSchedule(FaultSchedule):
         self.finish_restore(region)
 
     def list_merge_styles(self, name: str) -> str:
-        if name == "rebuild_region" or self.recorder.feature_level < 4:
+        if self.recorder.feature_level < 4:
             return UNVERSIONED
         # A tail that arrives after accept_loss cannot bring back values that a compaction has erased (docs/tail-recovery.md).
         has_mixed_ids = name != "accept_loss" and self.recorder.feature_level >= CURRENT_FEATURE_LEVEL

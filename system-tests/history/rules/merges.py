@@ -90,11 +90,12 @@ class Replay:
 
 
 def collapse_joiner_writes(writes: list[Write]) -> list[Write]:
-    """A joiner's document is stored as a new write, and its deletes have no effect."""
+    """A joiner's document is stored as a new write, with the external version of its last change. Its deletes have no effect."""
     joiner_writes = [write for write in writes if write.entry["is_joiner"]]
     source = Replay(joiner_writes).source
-    put = [Write(joiner_writes[0].entry, {"action": "index", "source": source}, {"status": 200, "result": "updated"})] if source else []
-    return [write for write in writes if not write.entry["is_joiner"]] + put
+    changes = [write for write in joiner_writes if write.result.get("result") != "noop"]
+    puts = [last._replace(item={**last.item, "action": "index", "source": source}) for last in changes[-1:] if source]
+    return [write for write in writes if not write.entry["is_joiner"]] + puts
 
 
 def list_replays(writes: list[Write]) -> list[Replay]:

@@ -148,7 +148,7 @@ class IdHistory:
             return [State(None, version, max(version or 0, state.max_version))] if state.values or is_blind else []
 
         description = f"{entry['kind']} -> {entry['status']} {entry.get('deleted', '')}"
-        if entry.get("deleted") == 0:
+        if entry["status"] == 200 and entry.get("deleted") == 0:
             return Operation(entry, description, entry["start"], end, lambda state: [] if state.values else [state], is_read=True)
         return Operation(entry, description, entry["start"], end, delete_document, is_optional=is_unknown(entry))
 
