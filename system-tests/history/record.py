@@ -52,6 +52,11 @@ def may_have_effect(result: Entry) -> bool:
     return is_acknowledged(result) or result["status"] == 200 or is_unknown(result)
 
 
+def is_scroll_of_expired_generation(read: Entry) -> bool:
+    """Such a scroll ends with a 404 (recorded-2)."""
+    return (read["target"], read["method"], read["status"]) == ("expiring", "scroll", 404) and "has been deleted" in read["reason"]
+
+
 def get_region(entry: Entry) -> str:
     return entry["node"].split("-")[0]
 

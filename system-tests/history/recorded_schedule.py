@@ -131,7 +131,8 @@ class RecordedSchedule(FaultSchedule):
         for prefix in pathlib.Path(self.cluster.directory, f"{region}-store/data/convoy").iterdir():
             shutil.rmtree(prefix)
         recorder.leader = self.wait_for_successor(region)
-        if self.generator.random() < 0.5:
+        accepts_loss_first = self.generator.random() < 0.5
+        if accepts_loss_first:
             self.repeat_operator_request(recorder.leader, "/_failover/accept_loss")
         self.cluster.run_command("start", region)
         wait_until(lambda: is_writable(port), RECOVERY_TIMEOUT_SECONDS, f"the empty {region} is writable")
@@ -149,6 +150,9 @@ class RecordedSchedule(FaultSchedule):
         wait_until(lambda: send_request(port, "GET", "/sequence/_count")[0] == 200, RECOVERY_TIMEOUT_SECONDS, f"{region} follows")
         recorder.excluded_region = ""
         self.finish_restore(region)
+        if not accepts_loss_first:
+            # Otherwise the lost cluster's retention leases delay erasure until they expire.
+            self.repeat_operator_request(self.wait_for_convergence(), "/_failover/accept_loss")
 
     def list_merge_styles(self, name: str) -> str:
         if self.recorder.feature_level < 4:

@@ -18,7 +18,7 @@ RACY_MARKER = "This case depends on timing."
 PLAIN_JVM_DIRECTORIES = ("memory", "overload", "stalls")
 HISTORY_ARGUMENTS = {
     "check_power_loss": "--nodes 1 --seconds 40 --seed 1",
-    "check_linearizability": "{record} --regions 1 --nodes 3 --threads 6 --seconds 30 --seed 1 --faults kill_node pause_majority isolate_controller --plant",
+    "check_linearizability": "{record} --regions 3 --nodes 1 --threads 6 --seconds 0 --seed 1 --faults failover --plant",
 }
 
 

@@ -132,7 +132,8 @@ def check_merged_id(key: str, writes: list[Write], merged: Entry) -> Iterator[Vi
             is_unknown(write.result) for write in unversioned)
         if merged["versions"].get(key, -1) > limit:
             yield Violation("version", f"{key} has the version {merged['versions'][key]}, which refuses the valid {limit + 1}, {history}")
-    if key in merged["accepted_probes"]:
+    # A probe can repeat the version of a joiner's delete, which has no effect.
+    if merged["accepted_probes"].get(key, math.inf) <= min(replay.max_version for replay in replays):
         yield Violation("version", f"{key} accepted the external version {merged['accepted_probes'][key]} again {history}")
 
 

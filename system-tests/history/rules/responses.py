@@ -3,7 +3,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 
-from record import CONFLICT, INVALID_NAME, MISSING, NO_INDEX, Record, Violation, Write, get_region, is_acknowledged
+from record import CONFLICT, INVALID_NAME, MISSING, NO_INDEX, Record, Violation, Write, get_region, is_acknowledged, is_scroll_of_expired_generation
 
 TRANSIENT_STATUSES = (-1, 0, 429, 503)
 
@@ -49,7 +49,7 @@ def check_read_responses(record: Record) -> Iterator[Violation]:
     for read in record.list_entries("read") + record.list_entries("get"):
         status, name = read["status"], f"read {read['number']} of {read['target']} at {read['node']}"
         record.counts[f"reads {status}"] += 1
-        may_be_absent = read["workload"] == "recreated" or read.get("is_auto_created")
+        may_be_absent = read["workload"] == "recreated" or read.get("is_auto_created") or is_scroll_of_expired_generation(read)
         if status != 200 and (read.get("is_final") or status not in (504, *TRANSIENT_STATUSES) and not (status == 404 and may_be_absent)):
             yield Violation("status", f"{name} got {status} {read.get('error')} {read.get('reason')}")
         if status != 200:

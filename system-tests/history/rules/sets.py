@@ -5,7 +5,7 @@ import collections
 import math
 from collections.abc import Iterator
 
-from record import RETENTION_SECONDS, Entry, Record, Violation, Write, is_acknowledged, is_unknown, may_have_effect
+from record import RETENTION_SECONDS, Entry, Record, Violation, Write, is_acknowledged, is_scroll_of_expired_generation, is_unknown, may_have_effect
 
 Attempts = dict[int, list[Write]]
 
@@ -102,7 +102,7 @@ def check_sets(record: Record) -> Iterator[Violation]:
             attempts[write.entry["target"], source["bucket"]][source["serial"]].append(write)
     reads = collections.defaultdict(list)
     for read in record.list_entries("read"):
-        if read["status"] in (200, 404) and read["freshness"]:
+        if read["status"] in (200, 404) and read["freshness"] and not is_scroll_of_expired_generation(read):
             reads[read["target"], read["bucket"]].append(read)
     for key, bucket_reads in reads.items():
         bucket = Bucket(record, key[0], attempts[key], bucket_reads)
