@@ -19,7 +19,6 @@ import dev.convoy.protocol.failover.RenewalPipeline;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ final class FailoverHost {
   private final EventLoop loop;
   private final FailoverAgent agent;
   private final RenewalPipeline pipeline;
-  private final Map<PeerRequest, Consumer<@Nullable FailoverMessage>> responseHandlers =
+  private final IdentityHashMap<PeerRequest, Consumer<@Nullable FailoverMessage>> responseHandlers =
       new IdentityHashMap<>();
   private LeaderAuthority committedAuthority = LeaderAuthority.NONE;
   private boolean surveying;

@@ -57,7 +57,8 @@ final class OrphanedRemovals {
       ClusterState state, IndexInfo index, DocumentRecord record) {
     return isLegacyRemoval(index, record)
         ? EventCopy.listOtherGenerations(state, index)
-        : Stream.ofNullable(state.indices().get(record.origins().lifetime().survivorUuid()))
+        : Stream.<IndexInfo>ofNullable(
+                state.indices().get(record.origins().lifetime().survivorUuid()))
             .toList();
   }
 

@@ -233,7 +233,7 @@ final class FailoverDriver implements Closeable {
       PeerRequest request, Consumer<@Nullable FailoverMessage> handler) {
     Async.addCallbacks(
         fetchResponse(remotes.getClient(request.cluster()), request),
-        handler::accept,
+        response -> handler.accept(response),
         _ -> handler.accept(null));
   }
 
