@@ -25,7 +25,7 @@ as if the request had been lost, so no listing or query at the time of `_erasure
 | Fence the sender | A conditional write tests only its own key, and a new chunk's key is absent in both cases. Static credentials cannot be revoked for one term |
 | Leave an empty object under each key, and write with `If-None-Match` | The successor does not know the keys of a dead primary. Recording each one first costs a controller command per chunk, and an object that stays forever |
 | Stay pending for a fixed time | S3 states no bound on when an accepted request takes effect. It would only move the window |
-| List the store during each `_erasure` | It finds an object that has arrived, at one listing per shard and request, but not one that arrives next |
+| List the store during each `_erasure` | [It does](bugs/known-12-erasure-omits-detectable-data.md), and finds an object that has arrived, but not one that arrives next |
 
 The object is still erased: the primary lists a compacted shard again within 10 minutes and then every 6 hours, inside the default erasure delay.
 

@@ -11,5 +11,5 @@ Status: fixed
 - **Rejected.** `GetBucketVersioning` needs a new permission on every bucket. Listing versions in every listing would page through the versions of the position markers, which are overwritten before each upload.
   Only reporting old versions would keep `_erasure` pending forever on a shard that still uploads.
 - **What remains.** Versions behind the markers of earlier releases are not listed, so they need the bucket rule that the manual has asked for. So does a deletion that is a node's first sign of versioning, if the node
-  dies or is denied before it has removed the versions. A node therefore first deletes a key that never exists, at most once a minute. That leaves the minute after versioning is enabled.
+  dies or is denied before it has removed the versions. A node therefore first deletes a key that never exists, at most once a minute. That leaves the minute after versioning is enabled. Since [known-12](known-12-erasure-omits-detectable-data.md), `_erasure` deletes all of these.
 - **Test.** `ObjectStoreTest.deletesEveryVersionInAVersionedBucket` on MinIO, and `S3ObjectStoreTest.deletionFailsIfTheVersionsBehindItsMarkerCannotBeListed`. Amazon S3 was not tested.

@@ -11,5 +11,5 @@ Status: fixed
 - **Cost.** An index that was ever unfollowed and united cannot be deleted while a member's tail is outstanding, also after later failovers.
 - **Rejected.** Letting the tombstone cover every copy of the UUID, which deletes writes that its author never saw. Since this bug, only a promotion with `force`
   [unites the copies](../limits-of-index-identity.md#promotions-with-an-unfollowed-index).
-- **Not covered.** An expiry in the same interval. No seed has shown a loss from it.
+- **Later.** [known-25](known-25-expiry-during-join-of-unfollowed-copies.md) is an expiry in the same interval.
 - **Test.** `RetainedDeletionsTest.unfollowedIndexIsNotDeletedWhileAnotherCopyIsBeingMergedIntoIt`

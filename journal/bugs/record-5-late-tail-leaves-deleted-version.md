@@ -11,6 +11,6 @@ Status: fixed
 - **Cost.** That source is a replaced version which erasure does not reach until the document is put or deleted, or a join finds no accepted loss any more. compaction.md lists it.
   Keeping it in every such join would have made the guard unnecessary, but would delay erasure after ordinary failovers too.
 - **Rejected.** Waiting beyond `accept_loss` blocks that shard's merge for ever. Letting the replay win at the first join is wrong if the late tail has no delete.
-- **Not covered, by reading.** A record keeps only its last replay. If a second failover logs a replay of the replacing version before the delete arrives, that version stays.
+- **Later.** [known-26](known-26-second-replay-drops-the-first.md) is a second replay before the delete arrives.
 - **Test.** `LifetimeMergeTest`
 - **Script.** `system-tests/cases/merge/record_5_late_tail_leaves_deleted_version.py`

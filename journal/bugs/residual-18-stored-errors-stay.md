@@ -14,6 +14,8 @@ Status: open
 - **Cause.** The fixes prevent new cases. The stored data has valid checksums, and nothing repairs it.
 - **Why no fix is possible.** The original value, the id as it was sent and the request that created an index are not stored. A wrong mapping is also one that a user can
   have asked for, and which of two copies to keep is unknown once either has been updated. A migration would therefore change correct indices too.
-- **Not attempted.** A field that writes-2 left unindexed could be indexed from `_source`. That needs a pass over every stored document, and a new record for each.
-- **Second reading.** A model agrees, except for writes-2: its data is intact, so that repair is possible and merely not built.
+- **The fields of writes-2** have an intact `_source`, but cannot be detected either. A document that was rightly stored before a `PUT _mapping` lacks the new field in the same way, and the log has no time of that request's answer.
+  Indexing every such document again is `_update_by_query`, a new feature. Done unasked, it would change the results of correct indices, and the `_seq_no` on which conditional writes depend.
+- **The duplicates of search-2** have the id and `@timestamp` of another event. Before 0.3.0 an update could change a timestamp, so two distinct events can look the same. Listing such pairs is a new endpoint; a scroll sorted by `_id` shows them.
+- **Report.** The only evidence is the release that created an index, and `GET /_cluster/upgrade` lists those indices, also after a restore.
 - **Script.** `system-tests/cases/operator/residual_18_stored_errors_stay.py` shows documents-2.

@@ -21,6 +21,7 @@ Status: open
   | Capability | What an old node would do |
   |---|---|
   | `SEALED_OPERATION_SETS`, the replayed source of `LATE_TAILS` | A follower imports those files and records, and cannot parse them |
+  | `KEY_LEASES` | The members of a group confirm each other's keys, and an old one answers no such message |
   | `CHANGE_VALUES` | The member that must keep the change is the old one, and the `SKIPPED` keys are unknown to it |
   | `ADOPTED_SNAPSHOTS` | Any cluster can read the repository. An old one ignores `adopted_catalogs`, and so does a node that returns to 0.4.0 and writes the next catalog. Until then `_erasure` lists the repository |
   | `RETAINED_TAILS` | The successor takes the retained copies as a tail. One of 0.3.0 lacks `isOtherCopy`, and would take deleted documents into another copy of an unfollowed index |

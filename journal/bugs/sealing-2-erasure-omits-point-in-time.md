@@ -11,5 +11,5 @@ Status: fixed
   pinned commits. A scroll uses the same views, but was not run.
 - **Fix.** A node reports the lowest history start of its scrolls and points in time, and is listed while that is below the last garbage end.
 - **Cost.** One optional response field, which a node of the last release omits.
-- **Not covered.** By reading, a pinned view of a rolled-back tail is not counted.
+- **Later.** [known-12](known-12-erasure-omits-detectable-data.md) is a pinned view of a rolled-back tail.
 - **Script.** `system-tests/cases/operator/sealing_2_erasure_omits_point_in_time.py`

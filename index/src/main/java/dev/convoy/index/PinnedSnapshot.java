@@ -1,5 +1,6 @@
 package dev.convoy.index;
 
+import dev.convoy.model.LogLineage;
 import org.jspecify.annotations.Nullable;
 
 /** The documents of a {@link ShardSnapshot}, kept for later searches. Thread-safe. */
@@ -13,6 +14,9 @@ public interface PinnedSnapshot extends AutoCloseable {
 
   /** Returns the end of the compacted prefix. The pinned files hold every later version. */
   long getHistoryStart();
+
+  /** Returns the lineage of the log from which the documents come. */
+  LogLineage getLineage();
 
   @Override
   void close();

@@ -222,7 +222,7 @@ public final class Node implements Closeable {
             new SearchModule(
                 config.nodeName(), config.zone(), transport, metadata, shards, budgets, executors));
     admin.attachSweeper(reconciler::sweepShard);
-    admin.attachSearchContexts(search::getPinnedHistoryStarts);
+    admin.attachSearchContexts(search::listPinnedSnapshots);
     search.getMetrics().registerCounters(monitor::addCounter);
     monitor.addGauge("convoy.read.shed.ratio", search::getShedRatio);
     search.registerRoutes(router);

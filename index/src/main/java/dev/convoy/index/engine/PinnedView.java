@@ -3,6 +3,7 @@ package dev.convoy.index.engine;
 import dev.convoy.index.PinnedSnapshot;
 import dev.convoy.index.RetainedMemory;
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.model.LogLineage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class PinnedView implements PinnedSnapshot {
 
   private final RetainedMemory memory;
   private final long historyStart;
+  private final LogLineage lineage;
   private @Nullable ShardView view;
   private List<RetainedMemory.Part> parts = List.of();
 
@@ -27,6 +29,7 @@ final class PinnedView implements PinnedSnapshot {
     this.view = view;
     this.memory = memory;
     this.historyStart = view.getHistoryStart();
+    this.lineage = view.getLineage();
   }
 
   /** Takes over one reference to {@code view}, which it releases if it throws a 429. */
@@ -42,6 +45,11 @@ final class PinnedView implements PinnedSnapshot {
   @Override
   public long getHistoryStart() {
     return historyStart;
+  }
+
+  @Override
+  public LogLineage getLineage() {
+    return lineage;
   }
 
   @Override

@@ -185,6 +185,10 @@ final class ShardView {
     }
   }
 
+  LogLineage getLineage() {
+    return capture.getLineage();
+  }
+
   long getHistoryStart() {
     return capture.prefix().getEnd();
   }

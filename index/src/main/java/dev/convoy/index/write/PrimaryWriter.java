@@ -267,6 +267,10 @@ public final class PrimaryWriter implements ShardWriter {
           && current != null
           && item.isReplayOf(current.source())
           && !records.isOfCurrentEpoch(current)) {
+        // A record has one replay, and a late delete would restore the source of the earlier one.
+        if (!records.findRecord(id).origins().lifetime().replayedSource().isEmpty()) {
+          throw WriteErrors.createOutstandingTailError(id);
+        }
         plan.addNoop(current, new MergeSection.Replay());
       }
       checkPreconditions(item, id, current);

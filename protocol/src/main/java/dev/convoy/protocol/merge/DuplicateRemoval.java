@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * removal. If no cluster has either copy, the loss is reported.
  */
 final class DuplicateRemoval {
+  private static final System.Logger LOGGER = System.getLogger(DuplicateRemoval.class.getName());
+
   /** Pages with fewer client ids than this share a round of lookups. */
   private static final int MIN_LOOKUP_IDS = 32;
 
@@ -401,6 +403,13 @@ final class DuplicateRemoval {
           switch (later.judgeDuplicate(state, earlier, copies, awaitsProof)) {
             case DUPLICATE -> duplicates.add(new Duplicate(earlier, later, laterEnd));
             case UNDECIDED -> undecidedStart = Math.min(undecidedStart, scannedEnd);
+            case UNDECIDABLE ->
+                LOGGER.log(
+                    System.Logger.Level.WARNING,
+                    "event [{0}] stays in [{1}], but may be a retry of the one in [{2}]; only a lost leader could tell",
+                    earlier.record().id(),
+                    earlier.index().getName(),
+                    later.index().getName());
             case DISTINCT -> {}
           }
         }

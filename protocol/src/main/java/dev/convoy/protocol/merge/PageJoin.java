@@ -201,6 +201,7 @@ final class PageJoin {
     try {
       if (isChanged(stored, joined) || addsOperation(stored, joined, wasSeenHere)) {
         conflicts.add(putRecord(writer, joined));
+        conflicts.add(RecordJoin.findFragment(shardId, List.of(own, offered), joined));
       }
       if (hasRepeatedOrigins) {
         conflicts.add(findSourceConflict(own, joined));

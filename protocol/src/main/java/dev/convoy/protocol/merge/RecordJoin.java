@@ -313,6 +313,32 @@ final class RecordJoin {
     return Conflict.create(shardId, undeleted, displaced, "a later leader wrote the document");
   }
 
+  /**
+   * Returns the entry for a document of which a delete has left only the fields of later updates,
+   * or null. It has none of the deleted values.
+   */
+  static @Nullable Conflict findFragment(
+      ShardId shardId, List<DocumentRecord> sides, DocumentRecord joined) {
+    DocumentOrigins result = joined.origins();
+    boolean losesFields =
+        joined.isLive()
+            && !result.isPut()
+            && sides.stream()
+                .anyMatch(
+                    side ->
+                        side.origins().isPut()
+                            && result.base().isAfter(side.origins().base())
+                            && side.origins().fields().values().stream()
+                                .anyMatch(update -> update.isAfter(result.base())));
+    return losesFields
+        ? Conflict.create(
+            shardId,
+            joined,
+            result,
+            "stored with only its updated fields: an earlier leader had deleted the document")
+        : null;
+  }
+
   /** Returns {@code record} without what precedes the last delete of {@code other}. */
   static DocumentRecord applyLastDelete(DocumentRecord record, DocumentRecord other) {
     return applyDelete(record, createLastDelete(other).origins());

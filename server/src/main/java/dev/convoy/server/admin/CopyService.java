@@ -1,5 +1,6 @@
 package dev.convoy.server.admin;
 
+import dev.convoy.index.PinnedSnapshot;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardStatistics;
 import dev.convoy.model.ClusterState;
@@ -11,6 +12,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CopyRequest;
 import dev.convoy.model.proto.CopyResponse;
 import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
@@ -40,10 +42,13 @@ public final class CopyService implements Transport.RequestHandler {
   /** Below the timeout of {@link CopyClient} for READ_ERASURE. */
   private static final Duration ERASURE_APPLY_TIMEOUT = Duration.ofSeconds(3);
 
+  /** With {@link #ERASURE_APPLY_TIMEOUT}, it stays below the timeout of the request. */
+  private static final Duration ERASURE_LISTING_TIMEOUT = Duration.ofSeconds(5);
+
   private final MetadataService metadata;
   private final ShardService shards;
   private final Executor blockingExecutor;
-  private volatile Supplier<Map<ShardId, Long>> pinnedHistoryStarts = Map::of;
+  private volatile Supplier<Map<ShardId, List<PinnedSnapshot>>> pinnedSnapshots = Map::of;
   private volatile Function<ShardId, CompletableFuture<CopyStatus>> sweeper =
       _ -> CompletableFuture.completedFuture(CopyStatus.getDefaultInstance());
 
@@ -69,8 +74,8 @@ public final class CopyService implements Transport.RequestHandler {
         .thenApply(copies -> CopyResponse.newBuilder().addAllCopies(copies).build().toByteArray());
   }
 
-  public void attachSearchContexts(Supplier<Map<ShardId, Long>> historyStarts) {
-    pinnedHistoryStarts = historyStarts;
+  public void attachSearchContexts(Supplier<Map<ShardId, List<PinnedSnapshot>>> snapshots) {
+    pinnedSnapshots = snapshots;
   }
 
   public void attachSweeper(Function<ShardId, CompletableFuture<CopyStatus>> shardSweeper) {
@@ -80,7 +85,7 @@ public final class CopyService implements Transport.RequestHandler {
   private CopyResponse describeDeletedShards() {
     ShardService.DeletedShardStatus status = shards.advanceDeletedShardErasure();
     boolean isPinned =
-        !metadata.getState().shards().keySet().containsAll(pinnedHistoryStarts.get().keySet());
+        !metadata.getState().shards().keySet().containsAll(pinnedSnapshots.get().keySet());
     // A forgotten index may have been deleted, or hold deleted documents.
     ClusterState state = metadata.getState();
     boolean hasOrphanedObjects =
@@ -148,9 +153,9 @@ public final class CopyService implements Transport.RequestHandler {
   }
 
   private CompletableFuture<List<CopyStatus>> runOnCopies(CopyRequest request) {
-    Map<ShardId, Long> pinnedStarts =
+    Map<ShardId, List<PinnedSnapshot>> pins =
         request.getOperation() == CopyRequest.Operation.READ_ERASURE
-            ? pinnedHistoryStarts.get()
+            ? pinnedSnapshots.get()
             : Map.of();
     return Futures.collectResults(
         request.getTargetsList().stream()
@@ -160,7 +165,7 @@ public final class CopyService implements Transport.RequestHandler {
                         .thenCompose(
                             _ ->
                                 request.getOperation() == CopyRequest.Operation.READ_ERASURE
-                                    ? readErasure(target, pinnedStarts)
+                                    ? readErasure(target, pins)
                                     : runOnCopy(request.getOperation(), target))
                         .exceptionally(CopyService::describeFailure))
             .toList());
@@ -168,15 +173,36 @@ public final class CopyService implements Transport.RequestHandler {
 
   /** The sweep comes first, because its deletes add garbage. */
   private CompletableFuture<CopyStatus> readErasure(
-      CopyRequest.Target target, Map<ShardId, Long> pinnedStarts) {
+      CopyRequest.Target target, Map<ShardId, List<PinnedSnapshot>> pins) {
     ShardId shardId = ShardId.fromKey(target.getKey());
     CompletableFuture<CopyStatus> sweep = sweeper.apply(shardId);
     return sweep.thenComposeAsync(
         swept ->
             runOnCopy(CopyRequest.Operation.READ_ERASURE, target)
                 .thenApply(status -> status.toBuilder().mergeFrom(swept).build())
-                .thenApply(status -> addLeftovers(shardId, status, pinnedStarts)),
+                .thenApply(status -> addLeftovers(shardId, status, pins))
+                .thenCompose(status -> collectLateObjects(shardId, status)),
         sweep.isDone() ? Runnable::run : blockingExecutor);
+  }
+
+  /**
+   * The store can accept a dead node's upload after the collection that followed a compaction. A
+   * primary therefore lists the store again before its shard counts as erased.
+   */
+  private CompletableFuture<CopyStatus> collectLateObjects(ShardId shardId, CopyStatus status) {
+    ShardPlacement placement = metadata.getState().shards().get(shardId);
+    if (placement == null
+        || !status.getActivePrimary()
+        || status.getLastGarbageEnd() == 0
+        || placement.getCollectedStart() < status.getLastGarbageEnd()) {
+      return CompletableFuture.completedFuture(status);
+    }
+    return shards
+        .collectLateObjects(shardId)
+        .orTimeout(ERASURE_LISTING_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .handle(
+            (_, failure) ->
+                failure == null ? status : status.toBuilder().setIsCollectionPending(true).build());
   }
 
   private CompletableFuture<CopyStatus> runOnCopy(
@@ -294,13 +320,12 @@ public final class CopyService implements Transport.RequestHandler {
   }
 
   private CopyStatus addLeftovers(
-      ShardId shardId, CopyStatus status, Map<ShardId, Long> pinnedStarts) {
+      ShardId shardId, CopyStatus status, Map<ShardId, List<PinnedSnapshot>> pins) {
     CopyStatus.Builder builder = status.toBuilder();
-    Long pinnedStart = pinnedStarts.get(shardId);
-    if (pinnedStart != null) {
-      builder.setPinnedHistoryStart(pinnedStart);
-    }
     try {
+      if (pins.containsKey(shardId)) {
+        builder.setPinnedHistoryStart(findPinnedStart(shardId, pins.get(shardId)));
+      }
       ShardService.LeftoverStatus leftovers = shards.readLeftovers(shardId);
       return builder
           .setHasFormerCopy(leftovers.hasFormerCopy())
@@ -311,6 +336,23 @@ public final class CopyService implements Transport.RequestHandler {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /**
+   * Returns the lowest history start of {@code snapshots}, or -1 if one may hold a tail that was
+   * rolled back, which no copy counts as garbage.
+   */
+  private long findPinnedStart(ShardId shardId, List<PinnedSnapshot> snapshots) throws IOException {
+    LocalCopy copy = shards.findCopy(shardId);
+    HighWaterMarks ends =
+        copy == null || copy.getState() == ShardService.State.RECOVERING
+            ? HighWaterMarks.EMPTY
+            : copy.getIndex().getLineage().getRecordEnds();
+    return snapshots.stream()
+        .mapToLong(
+            pin -> ends.covers(pin.getLineage().getRecordEnds()) ? pin.getHistoryStart() : -1)
+        .min()
+        .orElseThrow();
   }
 
   private static void addErasure(

@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.Command;
+import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.snapshot.DeletedSnapshot;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -51,7 +52,7 @@ public final class Deletions {
               List<DeletedSnapshot> snapshots =
                   DeletedSnapshot.listSnapshots(metadata.getState(), uuids);
               return waitForUploads(metadata, request, snapshots)
-                  .thenApply(_ -> formatResponse(metadata.getState(), uuids));
+                  .thenApply(_ -> formatResponse(metadata.getState(), uuids, isPurged));
             });
   }
 
@@ -71,8 +72,20 @@ public final class Deletions {
         .handle((_, _) -> true);
   }
 
-  private static RestResponse formatResponse(ClusterState state, Set<Long> uuids) {
+  private static RestResponse formatResponse(
+      ClusterState state, Set<Long> uuids, boolean isPurged) {
     ObjectNode response = Json.MAPPER.createObjectNode().put("acknowledged", true);
+    if (!isPurged
+        && ClusterSettings.getUndeletePeriod(state.cluster()).isPositive()
+        && !state.detachedIndices().keySet().containsAll(uuids)) {
+      response
+          .withArrayProperty("incomplete_snapshots")
+          .addObject()
+          .put("state", "MISSING")
+          .put(
+              "reason",
+              "only a leader cluster at feature level 4 or above keeps a snapshot, so the deletion is final");
+    }
     for (DeletedSnapshot snapshot : DeletedSnapshot.listSnapshots(state, uuids)) {
       DeletedSnapshot.State snapshotState = snapshot.getState(state);
       if (snapshotState != DeletedSnapshot.State.SUCCESS) {

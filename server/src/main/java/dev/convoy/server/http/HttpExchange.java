@@ -141,7 +141,11 @@ final class HttpExchange implements RequestContext {
 
   @Override
   public boolean retriesOnlyWholeRequests() {
-    return RsyslogRetries.isSentByRsyslog(head);
+    boolean isRsyslog = RsyslogRetries.isSentByRsyslog(head);
+    if (isRsyslog) {
+      RsyslogRetries.warnIfProxied(head);
+    }
+    return isRsyslog;
   }
 
   @Override

@@ -4,6 +4,10 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes rsyslog's {@code omelasticsearch} retry. It ignores the HTTP status and discards the events
@@ -11,7 +15,22 @@ import io.netty.handler.codec.http.HttpRequest;
  * that calls for a retry therefore announces one byte more than it has, and ends the connection.
  */
 public final class RsyslogRetries {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RsyslogRetries.class);
+  private static final List<String> PROXY_HEADERS = List.of("via", "forwarded", "x-forwarded-for");
+  private static final AtomicBoolean HAS_REPORTED_PROXY = new AtomicBoolean();
+
   private RsyslogRetries() {}
+
+  /**
+   * Warns once per process. A proxy's own error responses are complete, so no node sees the loss.
+   */
+  static void warnIfProxied(HttpRequest request) {
+    if (PROXY_HEADERS.stream().anyMatch(request.headers()::contains)
+        && !HAS_REPORTED_PROXY.getAndSet(true)) {
+      LOGGER.warn(
+          "a client with the headers of rsyslog writes through an HTTP proxy, where it discards each bulk that fails; connect it directly or through a TCP load balancer");
+    }
+  }
 
   /** Returns whether a write that got {@code status} should be sent again. */
   public static boolean isRetryable(int status) {

@@ -92,6 +92,12 @@ public interface CommitStore {
   /** Returns whether this node has yet to delete objects that it may have left unreachable. */
   boolean isCollectionPending(ShardId shardId);
 
+  /**
+   * Lists the shard after this call and deletes its garbage, which includes what the store has
+   * accepted since the last collection, and the versions behind a delete marker.
+   */
+  CompletableFuture<Void> collectLateObjects(ShardId shardId);
+
   /** Returns whether this node may have yet to delete the objects of a deleted shard. */
   boolean isSweepPending();
 

@@ -17,7 +17,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,15 @@ record GarbageCollector(StoreControl control, CommitRepository repository) {
 
   void collectShard(ShardId shardId) throws IOException {
     collectObjects(shardId, listKeys(shardId));
+  }
+
+  /** Like {@link #collectShard}, but also finds the versions behind a delete marker. */
+  void collectAllVersions(ShardId shardId) throws IOException {
+    collectObjects(
+        shardId,
+        repository.getStore().listKeysOfAllVersions(formatDirectory(shardId)).stream()
+            .flatMap(key -> Stream.ofNullable(ObjectKey.tryParse(key)))
+            .collect(Collectors.toSet()));
   }
 
   /** Returns the deleted objects. */

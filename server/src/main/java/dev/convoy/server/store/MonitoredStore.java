@@ -133,6 +133,12 @@ final class MonitoredStore implements ObjectStore {
   }
 
   @Override
+  public Set<String> listKeysOfAllVersions(String prefix) throws IOException {
+    checkBackoff(Operation.LIST);
+    return sendRequest(Operation.LIST, () -> store.listKeysOfAllVersions(prefix));
+  }
+
+  @Override
   public List<String> listDirectories(String prefix) throws IOException {
     return sendRequest(Operation.LIST, () -> store.listDirectories(prefix));
   }

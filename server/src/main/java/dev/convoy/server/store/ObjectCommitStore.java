@@ -26,6 +26,7 @@ import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -55,6 +56,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private static final int MAX_CONCURRENT_UPLOADS = 4;
   private static final int MAX_CONCURRENT_DOWNLOADS = 8;
   private static final int MAX_CONCURRENT_IMPORTS = 32;
+  private static final int MAX_CONCURRENT_LATE_COLLECTIONS = 16;
 
   /**
    * Imports, downloads and uploads each hold a third of the budget, up to this size, which lets one
@@ -97,6 +99,13 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final int poolBytes;
   private final ByteSemaphore downloadPermits = ByteSemaphore.ofCount(MAX_CONCURRENT_DOWNLOADS);
   private final Semaphore uploadPermits = new Semaphore(MAX_CONCURRENT_UPLOADS, true);
+  private final Semaphore lateCollectionPermits =
+      new Semaphore(MAX_CONCURRENT_LATE_COLLECTIONS, true);
+
+  /** The calls of {@link #collectLateObjects} that await a permit. Later ones share them. */
+  private final Map<ShardId, CompletableFuture<Void>> queuedLateCollections =
+      new ConcurrentHashMap<>();
+
   private final ShardLocks commitLocks = new ShardLocks();
   private final ShardLocks directoryLocks = new ShardLocks();
   private final ExecutorService executor;
@@ -334,6 +343,26 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     // The caller waits for the collection, so it must not take the pace of the verification.
     deferredCollections.queueCollection(shardId);
     return collections.containsShard(shardId) || restoreScans.containsShard(shardId);
+  }
+
+  @Override
+  public CompletableFuture<Void> collectLateObjects(ShardId shardId) {
+    return queuedLateCollections
+        .computeIfAbsent(
+            shardId, _ -> CompletableFuture.runAsync(() -> runLateCollection(shardId), executor))
+        .copy();
+  }
+
+  private void runLateCollection(ShardId shardId) {
+    lateCollectionPermits.acquireUninterruptibly();
+    try {
+      queuedLateCollections.remove(shardId);
+      collector.collectAllVersions(shardId);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
+      lateCollectionPermits.release();
+    }
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -126,6 +127,11 @@ final class OwnedStore implements ObjectStore {
   @Override
   public Map<String, ListedObject> describeObjects(String prefix) throws IOException {
     return store.describeObjects(prefix);
+  }
+
+  @Override
+  public Set<String> listKeysOfAllVersions(String prefix) throws IOException {
+    return store.listKeysOfAllVersions(prefix);
   }
 
   @Override

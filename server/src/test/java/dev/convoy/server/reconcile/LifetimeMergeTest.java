@@ -13,6 +13,7 @@ import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.Origin;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.Lifetime;
@@ -213,6 +214,19 @@ class LifetimeMergeTest extends ThreeRegionTestCase {
 
     assertThat(west.findSource("a")).isEqualTo(SOURCE);
     assertThat(west.findOrigins("a").lifetime().replayedSource()).isEmpty();
+  }
+
+  @Test
+  void secondReplayWaitsWhileALateDeleteCanRestoreTheFirst() throws IOException {
+    replaceReplayedSource(INDEX, "{'n':2}");
+    west.startEpoch(4);
+    west.setTailOutstanding(true);
+
+    WriteResult result = west.write(CREATE, "a", "{'n':2}");
+    west.importTail(east);
+
+    assertThat(west.findSource("a")).isEqualTo(SOURCE);
+    assertThat(WriteErrors.hasCode(result, ErrorCode.TAIL_OUTSTANDING)).isTrue();
   }
 
   @Test

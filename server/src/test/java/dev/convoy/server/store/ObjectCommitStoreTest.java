@@ -302,6 +302,21 @@ class ObjectCommitStoreTest {
   }
 
   @Test
+  void objectThatArrivesAfterACollectionIsDeletedOnRequest() throws Exception {
+    uploadCommit(primary, createCommit(1));
+    var earlierObjects = Map.copyOf(home.store.objects);
+    uploadCommit(primary, createCommit(2));
+    primary.collectGarbage(SHARD);
+    var expectedKeys = List.copyOf(home.store.objects.keySet());
+    home.store.objects.putAll(earlierObjects);
+    assertThat(home.store.objects).hasSizeGreaterThan(expectedKeys.size());
+
+    primary.collectLateObjects(SHARD).get();
+
+    assertThat(home.store.objects).containsOnlyKeys(expectedKeys);
+  }
+
+  @Test
   void uploadThatPrecedesTheDiscardingOfItsObjectsIsRefused() throws Exception {
     var hook = new BlockingHook();
     home.store.beforePut = hook;

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A bucket of objects that each fit in memory. Every method blocks and is thread-safe. */
@@ -39,6 +40,14 @@ public interface ObjectStore {
     Map<String, Long> sizes = new HashMap<>();
     describeObjects(prefix).forEach((key, object) -> sizes.put(key, object.size()));
     return sizes;
+  }
+
+  /**
+   * Returns the keys under {@code prefix}. In a bucket with versioning, these include the keys that
+   * have only noncurrent versions.
+   */
+  default Set<String> listKeysOfAllVersions(String prefix) throws IOException {
+    return describeObjects(prefix).keySet();
   }
 
   /** Returns the distinct key prefixes that extend {@code prefix} through the next slash. */

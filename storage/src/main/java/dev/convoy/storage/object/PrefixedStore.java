@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,13 @@ public record PrefixedStore(ObjectStore store, String prefix) implements ObjectS
         .collect(
             Collectors.toMap(
                 object -> object.getKey().substring(prefix.length()), Map.Entry::getValue));
+  }
+
+  @Override
+  public Set<String> listKeysOfAllVersions(String keyPrefix) throws IOException {
+    return store.listKeysOfAllVersions(prefix + keyPrefix).stream()
+        .map(key -> key.substring(prefix.length()))
+        .collect(Collectors.toSet());
   }
 
   @Override

@@ -91,6 +91,10 @@ class ObjectStoreTest {
       var remaining = admin.listObjectVersions(request -> request.bucket(bucket));
       assertThat(remaining.versions()).map(ObjectVersion::key).containsExactly("a/twice-kept");
       assertThat(remaining.deleteMarkers()).isEmpty();
+
+      admin.deleteObject(request -> request.bucket(bucket).key("a/twice-kept"));
+      assertThat(writer.listObjects("a/")).isEmpty();
+      assertThat(writer.listKeysOfAllVersions("a/")).containsExactly("a/twice-kept");
     }
   }
 

@@ -113,7 +113,8 @@ public final class Retention {
       if (deadlineMillis > nowMillis) {
         updateDeadline(transaction.getState(), uuid);
       } else if (UnreplicatedGenerations.shouldDelayExpiry(
-          transaction, index, nowMillis - deadlineMillis)) {
+              transaction, index, nowMillis - deadlineMillis)
+          || UnfollowedCopies.findAwaitedMember(transaction, index).isPresent()) {
         deadlines.setDeadline(uuid, nowMillis + DELAYED_EXPIRY_RETRY_MILLIS);
       } else {
         removeExpiredIndex(transaction, index);

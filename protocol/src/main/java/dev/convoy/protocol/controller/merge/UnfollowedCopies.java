@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -64,23 +65,30 @@ public final class UnfollowedCopies {
   }
 
   /**
-   * Fails while {@code index} is united with some clusters' copies and still awaits the tail of
-   * another. Its deletion would remove the former, with their unmerged writes, and spare the
-   * latter.
+   * Returns a member whose tail {@code index} awaits while it is united with other clusters'
+   * copies. Its deletion or expiry would remove those, with their unmerged writes, and spare that
+   * member's.
    */
-  static void checkDeletable(Transaction transaction, IndexInfo index) {
+  public static Optional<String> findAwaitedMember(Transaction transaction, IndexInfo index) {
     ClusterInfo cluster = transaction.getCluster();
     if (!index.hasSeparateUntil() || !Leadership.isLeader(cluster)) {
-      return;
+      return Optional.empty();
     }
-    for (String member : RetainedDeletions.listPossibleSuccessors(cluster)) {
-      if (transaction.listShards(index).stream()
-          .anyMatch(shard -> TailSources.findSource(shard, member) >= 0)) {
-        throw new ConvoyException(
-            ErrorCode.CATALOG_NOT_READY,
-            "cannot delete the formerly unfollowed index [%s] until the copy of cluster [%s] is merged into it; retry, or accept the loss"
-                .formatted(index.getName(), member));
-      }
+    return RetainedDeletions.listPossibleSuccessors(cluster).stream()
+        .filter(
+            member ->
+                transaction.listShards(index).stream()
+                    .anyMatch(shard -> TailSources.findSource(shard, member) >= 0))
+        .findFirst();
+  }
+
+  static void checkDeletable(Transaction transaction, IndexInfo index) {
+    Optional<String> member = findAwaitedMember(transaction, index);
+    if (member.isPresent()) {
+      throw new ConvoyException(
+          ErrorCode.CATALOG_NOT_READY,
+          "cannot delete the formerly unfollowed index [%s] until the copy of cluster [%s] is merged into it; retry, or accept the loss"
+              .formatted(index.getName(), member.get()));
     }
   }
 

@@ -154,22 +154,24 @@ public final class DeletedIndices {
         unused.values().stream().sorted(Comparator.comparingLong(deletedMillis)).toList();
     for (DeletedSnapshot snapshot :
         removeAboveMappingLimit(transaction, oldestFirst, maxMappingBytes)) {
-      if (deletedMillis.applyAsLong(snapshot) <= maxDeletedMillis
-          || transaction.getState().detachedIndices().size() > MAX_INDEX_COUNT
-          || snapshot.lacksCopies(state)) {
+      if (deletedMillis.applyAsLong(snapshot) <= maxDeletedMillis) {
         removeSnapshot(transaction, snapshot);
+      } else if (transaction.getState().detachedIndices().size() > MAX_INDEX_COUNT) {
+        expireEarly(
+            transaction, snapshot, "there are over " + MAX_INDEX_COUNT + " deleted indices");
+      } else if (snapshot.lacksCopies(state)) {
+        expireEarly(
+            transaction,
+            snapshot,
+            "a full disk, a limit of the catalog or a change of role has removed its copies");
       } else if (snapshot.isLocal() && hasCopyOn(transaction, snapshot, lowDiskNodes)) {
         onLowDisks.add(snapshot);
       }
     }
     for (DeletedSnapshot snapshot :
         onLowDisks.subList(0, Math.ceilDiv(onLowDisks.size(), LOW_DISK_EXPIRY_DIVISOR))) {
-      LOGGER.log(
-          System.Logger.Level.WARNING,
-          "snapshot [{0}] expires early, because the nodes {1} are below [limits.low_free_disk]",
-          snapshot.getName(),
-          lowDiskNodes);
-      removeSnapshot(transaction, snapshot);
+      expireEarly(
+          transaction, snapshot, "the nodes " + lowDiskNodes + " are below [limits.low_free_disk]");
     }
   }
 
@@ -182,12 +184,8 @@ public final class DeletedIndices {
       keptBytes = mappings.addIndices(oldestFirst.get(--firstKept).indices());
     }
     for (DeletedSnapshot snapshot : oldestFirst.subList(0, firstKept)) {
-      LOGGER.log(
-          System.Logger.Level.WARNING,
-          "snapshot [{0}] expires early, because the mappings of later ones exceed {1} bytes",
-          snapshot.getName(),
-          maxMappingBytes);
-      removeSnapshot(transaction, snapshot);
+      expireEarly(
+          transaction, snapshot, "the mappings of later ones exceed " + maxMappingBytes + " bytes");
     }
     return oldestFirst.subList(firstKept, oldestFirst.size());
   }
@@ -219,6 +217,15 @@ public final class DeletedIndices {
     return snapshot.indices().stream()
         .flatMap(index -> transaction.listShards(index.getIndex()).stream())
         .anyMatch(shard -> !Collections.disjoint(Quorum.listHolders(shard), nodeNames));
+  }
+
+  private static void expireEarly(Transaction transaction, DeletedSnapshot snapshot, String cause) {
+    LOGGER.log(
+        System.Logger.Level.WARNING,
+        "snapshot [{0}] expires early, because {1}",
+        snapshot.getName(),
+        cause);
+    removeSnapshot(transaction, snapshot);
   }
 
   private static void removeSnapshot(Transaction transaction, DeletedSnapshot snapshot) {

@@ -278,6 +278,22 @@ class RetainedDeletionsTest extends TwoClusterTestCase {
     assertThat(east.getState().findIndex(uuid)).isNull();
   }
 
+  @Test
+  void unfollowedIndexDoesNotExpireWhileAnotherCopyIsBeingMergedIntoIt() {
+    east.execute(Command.newBuilder().setUnfollow(Unfollow.newBuilder().addIndexUuids(uuid)));
+    east.update(transaction -> Members.updateMember(transaction, "home", member -> member));
+    promoteEastAndMerge();
+    putPolicy(east, "hour", 1);
+    east.putIndexSetting("orders", "index.lifecycle.name", "hour");
+
+    east.advance(Duration.ofDays(2));
+    assertThat(east.getState().findIndex(uuid)).isNotNull();
+
+    recoverTailOfHome();
+    east.advance(Duration.ofHours(1));
+    assertThat(east.getState().findIndex(uuid)).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void formerLeaderRemovesAnIndexThatAPartialLeaderHasMergedAndDeleted(boolean isExpiry) {

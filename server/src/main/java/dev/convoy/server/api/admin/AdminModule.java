@@ -1,5 +1,6 @@
 package dev.convoy.server.api.admin;
 
+import dev.convoy.index.PinnedSnapshot;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.server.admin.CopyClient;
@@ -29,6 +30,7 @@ import dev.convoy.server.snapshot.PrimaryClient;
 import dev.convoy.server.snapshot.RepositoryClients;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -89,8 +91,8 @@ public final class AdminModule {
   }
 
   /** Makes erasure reports count the snapshots that scrolls and points in time hold. */
-  public void attachSearchContexts(Supplier<Map<ShardId, Long>> pinnedHistoryStarts) {
-    copyService.attachSearchContexts(pinnedHistoryStarts);
+  public void attachSearchContexts(Supplier<Map<ShardId, List<PinnedSnapshot>>> pinnedSnapshots) {
+    copyService.attachSearchContexts(pinnedSnapshots);
   }
 
   public WriteRefresher createWriteRefresher() {

@@ -1,5 +1,6 @@
 package dev.convoy.server.api.read;
 
+import dev.convoy.index.PinnedSnapshot;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
@@ -37,6 +38,7 @@ import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -120,9 +122,9 @@ public final class SearchModule implements Closeable {
     warmUp.registerActions();
   }
 
-  /** Returns, by shard, the lowest history start of this node's scrolls and points in time. */
-  public Map<ShardId, Long> getPinnedHistoryStarts() {
-    return pins.getMinHistoryStarts();
+  /** Returns, by shard, the snapshots of this node's scrolls and points in time. */
+  public Map<ShardId, List<PinnedSnapshot>> listPinnedSnapshots() {
+    return pins.listSnapshots();
   }
 
   public ReadMetrics getMetrics() {

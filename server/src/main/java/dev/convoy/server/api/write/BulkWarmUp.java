@@ -45,6 +45,6 @@ final class BulkWarmUp {
     List<BulkItem> items = BulkParser.parse(body, "", ITEM_COUNT);
     CheckpointToken token = writer.writeItems(items);
     return WriteResponses.formatBulk(
-        items, token, 0, new WriteResponses.Format(false, false, true, false));
+        items, token, 0, new WriteResponses.Format(false, false, true, false, false));
   }
 }

@@ -9,6 +9,7 @@ import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.Capability;
+import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.settings.ClusterSettings;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.TargetRequirement;
@@ -131,13 +132,14 @@ final class WriteEndpoints {
     long parsedNanos = stages.finishStage(WriteStage.PARSE, receivedNanos);
     // The results can arrive before the routing thread has recorded its end.
     var routedNanos = new AtomicLong(parsedNanos);
+    boolean wasIncomplete = isIncomplete();
     CompletableFuture<RestResponse> response =
         writeItems(
             request,
             items,
             token -> {
               long writtenNanos = stages.finishStage(WriteStage.PRIMARIES, routedNanos.get());
-              RestResponse rendered = renderBulk(request, items, token);
+              RestResponse rendered = renderBulk(request, items, token, wasIncomplete);
               stages.finishStage(WriteStage.RENDER, writtenNanos);
               return rendered;
             });
@@ -146,7 +148,7 @@ final class WriteEndpoints {
   }
 
   private RestResponse renderBulk(
-      RestRequest request, List<BulkItem> items, CheckpointToken token) {
+      RestRequest request, List<BulkItem> items, CheckpointToken token, boolean wasIncomplete) {
     throwIfAllRefused(items);
     if (request.context().retriesOnlyWholeRequests()) {
       throwIfAnyIsRetryable(items);
@@ -159,7 +161,8 @@ final class WriteEndpoints {
         selectFormat(
             request,
             !ClientDialect.rejectsUnknownKeys(request)
-                && ClusterSettings.includesBulkCheckpoint(coordinator.getState().cluster())));
+                && ClusterSettings.includesBulkCheckpoint(coordinator.getState().cluster()),
+            wasIncomplete));
   }
 
   private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteItem.Type type) {
@@ -181,18 +184,27 @@ final class WriteEndpoints {
                 BulkAction.parseVersion(
                     type, request.findParameter("version"), request.findParameter("version_type")));
     var item = new BulkItem(request.getParameter("target"), write);
+    boolean wasIncomplete = isIncomplete();
     return writeItems(
         request,
         List.of(item),
-        token -> WriteResponses.formatDocument(item, token, selectFormat(request, true)));
+        token ->
+            WriteResponses.formatDocument(item, token, selectFormat(request, true, wasIncomplete)));
   }
 
-  private static WriteResponses.Format selectFormat(RestRequest request, boolean hasCheckpoint) {
+  private boolean isIncomplete() {
+    return Completeness.mayLackWrites(coordinator.getState().cluster());
+  }
+
+  /** {@code wasIncomplete} is from before the writes, during which a merge can begin or end. */
+  private WriteResponses.Format selectFormat(
+      RestRequest request, boolean hasCheckpoint, boolean wasIncomplete) {
     return new WriteResponses.Format(
         WriteOptions.isRefreshForced(request),
         request.context().getClientDialect().requiresType(),
         hasCheckpoint,
-        request.getBoolean("include_source_on_error", true));
+        request.getBoolean("include_source_on_error", true),
+        wasIncomplete || isIncomplete());
   }
 
   private CompletableFuture<RestResponse> writeItems(

@@ -4,6 +4,7 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.Json;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.http.RestErrors;
@@ -49,12 +50,14 @@ public final class WriteResponses {
    *
    * @param hasCheckpoint whether the body repeats the header's token
    * @param hasSourceInErrors whether an item's error has its details, which can quote the document
+   * @param isIncomplete whether another cluster may hold writes that the results do not reflect
    */
   record Format(
       boolean hasForcedRefresh,
       boolean hasType,
       boolean hasCheckpoint,
-      boolean hasSourceInErrors) {}
+      boolean hasSourceInErrors,
+      boolean isIncomplete) {}
 
   private WriteResponses() {}
 
@@ -162,8 +165,17 @@ public final class WriteResponses {
         if (format.hasForcedRefresh && success.outcome() != WriteResult.Outcome.NOOP) {
           json.append(",\"forced_refresh\":true");
         }
+        if (format.isIncomplete && mayBeChangedByTail(item, success)) {
+          json.append(",\"_incomplete\":true");
+        }
       }
     }
+  }
+
+  /** A tail may hold the document that a delete has missed, or the delete of an updated one. */
+  private static boolean mayBeChangedByTail(BulkItem item, WriteResult.Success success) {
+    return success.outcome() == WriteResult.Outcome.NOT_FOUND
+        || item.getWrite().type() == WriteItem.Type.UPDATE;
   }
 
   private static ConvoyException removeDetails(ConvoyException error) {

@@ -7,6 +7,7 @@ import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.Freshness;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,10 +53,11 @@ public final class PinnedSnapshots implements AutoCloseable {
     return releasedAny;
   }
 
-  public Map<ShardId, Long> getMinHistoryStarts() {
-    Map<ShardId, Long> starts = new HashMap<>();
-    contexts.forEachValue(pinned -> pinned.mergeHistoryStarts(starts));
-    return starts;
+  /** The caller must not close the snapshots. */
+  public Map<ShardId, List<PinnedSnapshot>> listSnapshots() {
+    Map<ShardId, List<PinnedSnapshot>> snapshots = new HashMap<>();
+    contexts.forEachValue(pinned -> pinned.addSnapshotsTo(snapshots));
+    return snapshots;
   }
 
   @Override
@@ -106,9 +108,10 @@ public final class PinnedSnapshots implements AutoCloseable {
       return !selected.isEmpty();
     }
 
-    synchronized void mergeHistoryStarts(Map<ShardId, Long> starts) {
+    synchronized void addSnapshotsTo(Map<ShardId, List<PinnedSnapshot>> snapshots) {
       shards.forEach(
-          (shardId, pinned) -> starts.merge(shardId, pinned.snapshot.getHistoryStart(), Math::min));
+          (shardId, pinned) ->
+              snapshots.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(pinned.snapshot));
     }
 
     synchronized boolean isEmpty() {
