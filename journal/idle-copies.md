@@ -66,7 +66,7 @@ In the last run of 56b22384, the machine's cores waited 63 s in sum for their ho
 - **Combining queued deltas,** and ordering the written copies first within one. A delta now costs time for its own entries alone, and the controller sends the written shards' elections first. Deferring a placement would also delay the promise that seeing a term makes.
 - **A smaller window for a catch-up.** The guess was that 8 MiB of history queue ahead of the other backup's records. On a shared FIFO link of 200 Mbit/s the slowest bulk of a return took 44 ms, and at 300 Mbit/s 190 ms with a commit p99 under 30 (one run each).
   Reading 700,000 events of history cost the primary 40 ms. A limit of two chunks was written, and dropped unmeasured.
-- **The benchmark's first form killed a controller,** because the fleet's first three nodes are. Its second let a draining successor hand back to the primary one second after that had restarted, which stalled bulks for 6.2 s. A drain [does not wait](cold-primaries.md#a-restarted-node) for a warm node, so that can happen to an operator too.
+- **The benchmark's first form killed a controller,** because the fleet's first three nodes are. Its second let a draining successor hand back to the primary one second after that had restarted, which stalled bulks for 6.2 s. A drain [now waits](bugs/handover-3-drain-hands-over-to-starting-node.md) for a warm node.
 
 ## Costs, and what remains
 

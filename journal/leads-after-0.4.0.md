@@ -29,8 +29,7 @@ The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A mo
 | `q=n:*` gets 503 while any other field has unindexed values | Seen |
 | A key that has an alias but not its member gets 503 instead of 403 while the leader runs 0.4.0 | Seen |
 | In one of 24 [cold handovers](cold-primaries.md), the new primary's JVM stood still for 1.3 s without a collection or a safepoint | Seen |
-| A draining primary hands over to a node that has just restarted, which [stalled bulks for 6.2 s](idle-copies.md) | Seen |
-| After a node's return, a lightly loaded set hands over to it at once, and bulks took 1.0 s | Seen |
+| A primary that gets SIGTERM may nominate a node that has just started; see [handover-3](bugs/handover-3-drain-hands-over-to-starting-node.md) | Read |
 | A follower that takes no records keeps its lease while its feed is open, and may block erasure beyond the lease period | Read |
 | Nothing renews a lease if the upstream changes while a follower's backups download. A pin that arrives after its release stays until it expires | Read |
 | A scroll over a stream gets 404 once retention deletes any of its generations | Read |

@@ -164,6 +164,11 @@ public final class NodeLoads {
     return history != null && isWarm(node) && history.backlogRounds >= MIN_BACKLOG_ROUNDS;
   }
 
+  /** Returns whether writes have waited for any node in its last round, even for a cold one. */
+  boolean hasAnyBacklog() {
+    return histories.values().stream().anyMatch(history -> history.backlogRounds > 0);
+  }
+
   /** Returns the used part of the CPU time of {@code node} in the last few rounds. */
   double getUtilization(String node) {
     History history = histories.get(node);
@@ -181,6 +186,12 @@ public final class NodeLoads {
   double getOfferedRate(String node) {
     History history = histories.get(node);
     return history == null ? 0 : Arrays.stream(history.offeredRates).min().orElse(0);
+  }
+
+  /** Returns whether any item was sent to the primaries of {@code node} in the last rounds. */
+  boolean hasRecentWrites(String node) {
+    History history = histories.get(node);
+    return history != null && Arrays.stream(history.offeredRates).anyMatch(rate -> rate > 0);
   }
 
   /**

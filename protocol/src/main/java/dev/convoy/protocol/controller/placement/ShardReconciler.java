@@ -119,32 +119,31 @@ public final class ShardReconciler {
     }
     if (!topology.keepsPrimary(shard.getPrimary(), index)
         && shard.getPreferredPrimary().isEmpty()) {
-      String primary = shard.getPrimary();
-      List<String> successors =
-          shard.getVotersList().stream()
-              .filter(topology::isUsable)
-              .filter(
-                  node ->
-                      !topology.isOnlySlow(primary)
-                          || !StartingNodes.defersHandover(transaction, primary, node))
-              .toList();
-      if (!successors.isEmpty()) {
-        requestHandover(
-            transaction,
-            shard,
-            successors,
-            PlacementLog.describeUnusableNode(transaction, primary));
-      }
+      requestHandover(
+          transaction,
+          shard,
+          shard.getVotersList().stream().filter(topology::isUsable).toList(),
+          PlacementLog.describeUnusableNode(transaction, shard.getPrimary()));
     }
     Allocator.placeSearchReplicas(transaction, index, shard);
     transaction.putShard(shard);
   }
 
+  /** Does nothing without {@code candidates}, or if the primary waits for them to start. */
   private static void requestHandover(
       Transaction transaction,
       ShardPlacement.Builder shard,
-      List<String> successors,
+      List<String> candidates,
       String reason) {
+    String primary = shard.getPrimary();
+    boolean canWait = transaction.getTopology().canAwaitSuccessor(primary);
+    List<String> successors =
+        candidates.stream()
+            .filter(node -> !(canWait && StartingNodes.defersHandover(transaction, primary, node)))
+            .toList();
+    if (successors.isEmpty()) {
+      return;
+    }
     String successor = Allocator.selectSuccessor(transaction, shard, successors);
     PlacementLog.recordHandoverRequest(transaction, shard, successor, reason);
     shard.setPreferredPrimary(successor);

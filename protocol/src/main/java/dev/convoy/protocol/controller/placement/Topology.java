@@ -136,11 +136,20 @@ public final class Topology {
   /** Returns whether only steal or slow commits keep {@code name} from being usable. */
   boolean isOnlySlow(String name) {
     NodeInfo node = dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance());
-    return (node.getImpairment() == NodeInfo.Impairment.CPU_STEAL
-            || node.getImpairment() == NodeInfo.Impairment.SLOW_COMMITS)
+    return isMerelySlow(node.getImpairment()) && !node.getDraining() && canAwaitSuccessor(name);
+  }
+
+  /** Returns whether {@code name} can still serve as a primary, even if it is slow or draining. */
+  boolean canAwaitSuccessor(String name) {
+    NodeInfo node = dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance());
+    return (node.getImpairment() == NodeInfo.Impairment.NONE || isMerelySlow(node.getImpairment()))
         && node.getAlive()
-        && !node.getDraining()
         && node.getDiskLevel() != NodeInfo.DiskLevel.FULL;
+  }
+
+  private static boolean isMerelySlow(NodeInfo.Impairment impairment) {
+    return impairment == NodeInfo.Impairment.CPU_STEAL
+        || impairment == NodeInfo.Impairment.SLOW_COMMITS;
   }
 
   /** Returns whether only steal keeps {@code name} from being available. */

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeInfo.Impairment;
 import dev.convoy.model.proto.NodeLoad;
 import dev.convoy.model.proto.SetNodeDraining;
+import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.ControllerFixture;
 import java.time.Duration;
@@ -135,14 +136,53 @@ class SlowNodeDetectorTest {
     assertThat(listWritePrimaries()).doesNotContain(slowNode);
   }
 
+  @ParameterizedTest
+  @CsvSource({"700, 5", "1900, 30"})
+  void restartedNodeGetsLightlyLoadedPrimariesAfterItsCatchUp(int cpuMillis, int catchUpRounds) {
+    BiConsumer<String, NodeLoad.Builder> lightLoad =
+        (_, load) -> load.getWritesBuilder().setOfferedItemCount(100);
+    runRounds(5, lightLoad);
+    restartNode(slowNode);
+
+    runRounds(
+        catchUpRounds,
+        lightLoad.andThen(
+            (node, load) -> load.setCpuMillis(node.equals(slowNode) ? cpuMillis : 700)));
+    assertThat(listWritePrimaries()).doesNotContain(slowNode);
+    runRounds(15, lightLoad);
+    assertThat(listWritePrimaries()).contains(slowNode);
+  }
+
   @Test
-  void drainedPrimaryDoesNotWaitForStartingBackups() {
+  void drainingPrimaryHandsNoWriteShardToAStartingBackup() {
+    runRounds(5, this::addNoFault);
+    List<String> backups = listBackupsOfSlowNode();
+    List<ShardKey> keys =
+        listWriteShards().stream()
+            .filter(shard -> shard.getPrimary().equals(slowNode))
+            .map(ShardPlacement::getKey)
+            .toList();
+    backups.forEach(this::restartNode);
+    drainNode(slowNode);
+
+    for (int round = 0; round < StartingNodes.START_ROUNDS; round++) {
+      runRounds(1, this::addNoFault);
+      assertThat(listWriteShards())
+          .filteredOn(shard -> keys.contains(shard.getKey()))
+          .map(ShardPlacement::getPrimary)
+          .doesNotContainAnyElementsOf(backups);
+    }
+    runRounds(5, this::addNoFault);
+    assertThat(listWritePrimaries()).doesNotContain(slowNode);
+  }
+
+  @Test
+  void drainingPrimaryThatIsThrottledDoesNotWaitForStartingBackups() {
     runRounds(5, this::addNoFault);
     listBackupsOfSlowNode().forEach(this::restartNode);
-    var drain = SetNodeDraining.newBuilder().setNode(slowNode).setDraining(true).build();
+    drainNode(slowNode);
 
-    home.update(transaction -> Nodes.setDraining(transaction, drain));
-    runRounds(2, this::addNoFault);
+    runRounds(4, (node, load) -> load.setStalledMillis(node.equals(slowNode) ? 950 : 0));
 
     assertThat(listWritePrimaries()).doesNotContain(slowNode);
   }
@@ -353,6 +393,11 @@ class SlowNodeDetectorTest {
     cluster.createStreams(STREAM_COUNT);
     cluster.runUntilStable();
     return cluster;
+  }
+
+  private void drainNode(String node) {
+    var drain = SetNodeDraining.newBuilder().setNode(node).setDraining(true).build();
+    home.update(transaction -> Nodes.setDraining(transaction, drain));
   }
 
   private void restartNode(String node) {
