@@ -57,6 +57,31 @@ regular rollover. The history had been loaded in the preceding minutes of runnin
 
 None of them has run on a fleet. More than 12 groups would need no further shards, but the last release sizes arrays for 12, and each further group costs about 1.5 cores for its requests (calculated).
 
+## A load that doubles
+
+The sixth run [split 18 sets into 42](bugs/fleet-6-relief-comes-after-saturation.md). The earlier model lacked two things: every bulk waits for the slowest primary, and clients queue what they cannot send.
+`BurstDetectorTest.QueueingClients` has both. Its primaries manage 32,000 to 48,000 events/s. A new one manages a tenth of that in its first second, and then rises from half to all of it in 15 s.
+The load rises from 300,000 to 600,000 events/s in 15 s, which requires 25 sets. Each row is six fleets of about 200 nodes; the figures are the model's, and none is from machines.
+
+| | Sets after 90 s | Longest wait of the clients, s |
+|---|---|---|
+| Before | 39-54 | 5.1-11.2 |
+| The catch-up is discounted | 24-27 | 7.4-17.8 |
+| A general rise splits all full groups in one step | 31-44 | 2.2-4.0 |
+| **Both** | 25-26 | 1.2-2.4 |
+| Both, and a rising group splits at the target rate, without waiting for 1.25 times that | 25-27 | 2.2-10.5 |
+
+The rows precede the last rule of the discount. With it, and with the test's other noise, the six fleets have 25 to 27 sets and wait 1.5 to 4.8 s, against 45 to 51 sets and 5.1 to 10.3 s before.
+
+- **The discount.** A congestion begins with a backlog, or when the cluster's rate falls by a quarter. Its demand is the mean since then, but at least the earlier rate and what a plan has found to be offered. All streams' rates are scaled to that.
+  While the rate exceeds the demand by a tenth, a backlog lowers a set's capacity by a fifth at most, and marks no node as weak. The congestion ends 5 s after the last backlog if the shortfall is repaid, and after 90 s in any case.
+  By itself the discount delays relief, because the mean lags behind a rise. A backlog after which the rate has not fallen and no group was relieved starts anew in each round: one node with a lasting backlog had raised the wait to 11 or 12 s.
+- **One step.** The demand counts as rising for 20 s after it has grown by 8% in 3 s outside a congestion. A plan then adds a set to every group with 90% of its capacity. The reference load fills 83%, so its start splits nothing.
+- **Splitting earlier failed.** The first group crosses the target long before the others, and the stall of its split hides their rise.
+- **Ignoring a new set's backlog for 30 s** changed no figure once the catch-up was discounted, and was dropped.
+
+A stall of 2 to 6 s under an unchanged load also caused early rollovers in the model, as one did at the sixth run's regular rollover. It now causes none.
+
 ## The thresholds
 
 A stream that is being written also rolls over in these cases, at most once in ten minutes:

@@ -61,7 +61,11 @@ final class BurstDetector {
 
   private static final long RATE_TIMEOUT_MILLIS = 6_000;
 
+  /** If the demand is below this part of the cluster's rate, the clients are catching up. */
+  private static final double MAX_CATCH_UP_DEMAND_FRACTION = 0.9;
+
   private final Map<ShardId, ShardRate> shardRates = new HashMap<>();
+  private final CatchUpMeter catchUp = new CatchUpMeter();
   private final long[] nextGroupMillis = new long[PlacementGroups.GROUP_COUNT + 1];
   private long nextPlanMillis = Long.MIN_VALUE;
   private long nextCatchUpMillis = Long.MIN_VALUE;
@@ -71,8 +75,12 @@ final class BurstDetector {
    *
    * @param streamRates the demand of each stream that has been measured
    * @param setCapacities the rate that one set should take, for each overloaded group
+   * @param isRising whether the demand of the whole cluster is rising
    */
-  record Burst(Map<String, Double> streamRates, Map<Integer, Double> setCapacities) {}
+  record Burst(
+      Map<String, Double> streamRates, Map<Integer, Double> setCapacities, boolean isRising) {
+    static final Burst NONE = new Burst(Map.of(), Map.of(), false);
+  }
 
   /** {@code rate} is that of the interval which ended at {@code millis} with {@code end}. */
   private record ShardRate(long end, long millis, @Nullable Double rate) {}
@@ -93,6 +101,11 @@ final class BurstDetector {
     }
   }
 
+  /** {@code count} is the growth of the streams' shards in one batch of samples. */
+  void recordOperations(long count, long nowMillis) {
+    catchUp.recordOperations(count, nowMillis);
+  }
+
   /** Records that a write shard's primary has failed. Every bulk has waited for it. */
   void recordFailover(long nowMillis) {
     if (nowMillis >= nextCatchUpMillis) {
@@ -105,6 +118,7 @@ final class BurstDetector {
   @Nullable Burst findBurst(Transaction transaction, NodeLoads nodeLoads) {
     long nowMillis = transaction.getRunningMillis();
     shardRates.values().removeIf(rate -> nowMillis - rate.millis > RATE_TIMEOUT_MILLIS);
+    catchUp.recordRound(nodeLoads.hasAnyBacklog());
     if (shardRates.isEmpty() || nowMillis < nextPlanMillis) {
       return null;
     }
@@ -122,7 +136,12 @@ final class BurstDetector {
       return null;
     }
     nextPlanMillis = nowMillis + PLAN_INTERVAL_MILLIS;
-    return new Burst(demand.streamRates, capacities);
+    catchUp.recordDemand(sumRates(demand.streamRates));
+    return new Burst(demand.streamRates, capacities, catchUp.isDemandRising());
+  }
+
+  private static double sumRates(Map<String, Double> rates) {
+    return rates.values().stream().mapToDouble(Double::doubleValue).sum();
   }
 
   private static final class GroupDemand {
@@ -141,6 +160,7 @@ final class BurstDetector {
     private final NodeLoads nodeLoads;
     private final int targetRate;
     private final boolean isBacklogGeneral;
+    private final double demandFraction;
 
     Demand(Transaction transaction, NodeLoads nodeLoads) {
       this.transaction = transaction;
@@ -167,6 +187,7 @@ final class BurstDetector {
       }
       isBacklogGeneral =
           backloggedGroups.size() > Math.max(MAX_UNRELATED_BACKLOGS, writtenGroups.size() / 2);
+      demandFraction = catchUp.computeDemandFraction(sumRates(primaryRates));
       indices.forEach(this::addIndex);
     }
 
@@ -175,8 +196,14 @@ final class BurstDetector {
       return !isBacklogGeneral && nodeLoads.hasBacklog(node) && !nodeLoads.isInStealEpisode(node);
     }
 
+    /** A catch-up saturates the weakest primaries, even if they can take their usual rate. */
+    private boolean isCatchingUp() {
+      return demandFraction < MAX_CATCH_UP_DEMAND_FRACTION;
+    }
+
     List<String> listSaturatedPrimaries() {
       return primaryRates.entrySet().stream()
+          .filter(_ -> !isCatchingUp())
           .filter(primary -> hasOwnBacklog(primary.getKey()) && primary.getValue() > 0)
           .filter(primary -> primary.getValue() < MAX_SATURATED_RATE_FRACTION * targetRate)
           .map(Map.Entry::getKey)
@@ -197,6 +224,10 @@ final class BurstDetector {
     /** A backlog lowers it below the rate that the primary has managed. */
     double getSetCapacity(GroupDemand group) {
       double capacity = targetRate;
+      double minBacklogCapacity =
+          isCatchingUp()
+              ? targetRate / OVERLOAD_FACTOR
+              : MIN_BACKLOG_CAPACITY_FRACTION * targetRate;
       for (Map.Entry<String, Double> primary : group.acceptedRatesByPrimary.entrySet()) {
         String node = primary.getKey();
         capacity = Math.min(capacity, targetRate * nodeLoads.getRelativeCapacity(node));
@@ -204,9 +235,7 @@ final class BurstDetector {
           capacity =
               Math.min(
                   capacity,
-                  Math.max(
-                      MIN_BACKLOG_CAPACITY_FRACTION * targetRate,
-                      BACKLOG_TARGET_FRACTION * primary.getValue()));
+                  Math.max(minBacklogCapacity, BACKLOG_TARGET_FRACTION * primary.getValue()));
         }
       }
       return capacity;
@@ -221,7 +250,7 @@ final class BurstDetector {
               : new GroupDemand();
       for (ShardPlacement shard : transaction.listShards(index)) {
         double acceptedRate = getAcceptedRate(index, shard);
-        double rate = acceptedRate * getOfferedRatio(shard.getPrimary());
+        double rate = demandFraction * acceptedRate * getOfferedRatio(shard.getPrimary());
         streamRates.merge(index.getStream(), rate, Double::sum);
         if (rate > 0) {
           group.acceptedRatesByPrimary.merge(shard.getPrimary(), acceptedRate, Double::sum);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardSamples {
   private static final long RATE_WINDOW_MILLIS = 30_000;
+  private static final long NEW_INDEX_MILLIS = 5_000;
 
   private final Map<ShardId, ShardSample> latestSamples = new HashMap<>();
   private final Set<ShardId> staleShards = new HashSet<>();
@@ -41,6 +42,7 @@ public final class ShardSamples {
   public void record(Transaction transaction, Collection<ShardSample> samples) {
     ClusterState state = transaction.getState();
     long nowMillis = transaction.getRunningMillis();
+    long streamOperationCount = 0;
     for (ShardSample sample : samples) {
       ShardId shardId = ShardId.fromKey(sample.getKey());
       ShardPlacement shard = state.shards().get(shardId);
@@ -60,12 +62,16 @@ public final class ShardSamples {
       if (!index.hasFollow() && !index.getStream().isEmpty() && !RunningTime.isRolledOver(index)) {
         bursts.recordEnd(shardId, sample.getEnd(), nowMillis);
       }
+      if (!index.hasFollow() && !index.getStream().isEmpty()) {
+        streamOperationCount += countNewOperations(index, previous, sample, nowMillis);
+      }
       if (sample.getStale()) {
         staleShards.add(shardId);
       } else {
         staleShards.remove(shardId);
       }
     }
+    bursts.recordOperations(streamOperationCount, nowMillis);
     if (windowStartMillis == null || nowMillis < windowStartMillis) {
       startWindow(nowMillis);
     } else if (nowMillis - windowStartMillis >= RATE_WINDOW_MILLIS) {
@@ -83,12 +89,21 @@ public final class ShardSamples {
     }
   }
 
+  /** The first sample of an old index, as a new Raft leader gets it, shows no recent operation. */
+  private static long countNewOperations(
+      IndexInfo index, @Nullable ShardSample previous, ShardSample sample, long nowMillis) {
+    if (previous != null) {
+      return Math.max(0, sample.getEnd() - previous.getEnd());
+    }
+    return nowMillis - RunningTime.getCreatedMillis(index) < NEW_INDEX_MILLIS ? sample.getEnd() : 0;
+  }
+
   /** Replaces the plan at once, without waiting for the window's end, if a group is overloaded. */
   public void planForBurst(Transaction transaction) {
     BurstDetector.Burst burst = bursts.findBurst(transaction, nodeLoads);
     if (burst != null) {
       rates = new StreamRates(rates, burst.streamRates());
-      groups = new PlacementGroups(transaction, rates, peaks, burst.setCapacities());
+      groups = new PlacementGroups(transaction, rates, peaks, burst);
       writeLoad = null;
       startWindow(transaction.getRunningMillis());
     }
@@ -152,7 +167,7 @@ public final class ShardSamples {
 
   public PlacementGroups getGroups(Transaction transaction) {
     if (groups == null) {
-      groups = new PlacementGroups(transaction, rates, peaks, Map.of());
+      groups = new PlacementGroups(transaction, rates, peaks, BurstDetector.Burst.NONE);
     }
     return groups;
   }

@@ -28,6 +28,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,9 @@ class BurstDetectorTest {
   private FleetFixture fleet;
   private ToDoubleFunction<String> getMaxRate = _ -> MAX_PRIMARY_RATE;
   private ToIntFunction<String> getSpeed = _ -> 1_000;
+
+  /** Always reports a backlog, as the last survey of a node that has since died may do. */
+  private @Nullable String backloggedNode;
 
   @ParameterizedTest
   @ValueSource(ints = {60, 61, 199, 200})
@@ -106,6 +110,39 @@ class BurstDetectorTest {
     runSeconds(30);
 
     assertThat(countIndices() > indexCount).isEqualTo(expectsRelief);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"197,", "198,", "199,", "200,", "201,", "202,", "200,home-150", "202,home-150"})
+  void doubledLoadIsRelievedInFewStepsAndGetsNoSetsForItsCatchUp(
+      int nodeCount, @Nullable String backloggedNode) {
+    this.backloggedNode = backloggedNode;
+    createSettledFleet(nodeCount);
+    var clients = new QueueingClients();
+
+    for (int second = 1; second <= 90; second++) {
+      clients.runSecond(1 + Math.min(1, second / 15.0));
+    }
+
+    // The doubled rates require 25 sets.
+    assertThat(sumOfferedRates()).hasSizeBetween(24, 27);
+    assertThat(findMaxOfferedRate()).isLessThan(MAX_RELIEVED_RATE);
+    assertThat(clients.maxWaitSeconds).isLessThan(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 6})
+  void catchUpAfterAStallCausesNoRollover(int stallSeconds) {
+    createSettledFleet(200);
+    var clients = new QueueingClients();
+    int indexCount = countIndices();
+
+    for (int second = 0; second < 60; second++) {
+      clients.isStalled = second < stallSeconds;
+      clients.runSecond(1);
+    }
+
+    assertThat(countIndices()).isEqualTo(indexCount);
   }
 
   @Test
@@ -285,6 +322,55 @@ class BurstDetectorTest {
     assertThat(offerSealing(shard, shard.getTerm())).isEqualTo(backups.get(1 - impairedIndex));
   }
 
+  /**
+   * Every bulk waits for all its primaries, so the slowest one limits all streams, and the clients
+   * send the events that they have queued meanwhile as fast as it allows.
+   */
+  private final class QueueingClients {
+    /** A primary on two cores manages this rate, within a fifth. */
+    private static final double MEAN_MAX_RATE = 40_000;
+
+    private static final double COMPILATION_SECONDS = 15;
+
+    private final double[] baseRates = fleet.rates.clone();
+    private final Map<String, Integer> secondsAsPrimary = new HashMap<>();
+    private double queuedSeconds;
+    boolean isStalled;
+    double maxWaitSeconds;
+
+    QueueingClients() {
+      sumOfferedRates().keySet().forEach(node -> secondsAsPrimary.put(node, 3_600));
+    }
+
+    /** {@code load} is the multiple of the initial rates that the clients produce. */
+    void runSecond(double load) {
+      Arrays.setAll(fleet.rates, rank -> baseRates[rank]);
+      Map<String, Double> maxLoads = new HashMap<>();
+      sumOfferedRates().forEach((node, rate) -> maxLoads.put(node, advancePrimary(node) / rate));
+      queuedSeconds += load;
+      double sentLoad =
+          isStalled ? 0.01 : Math.min(queuedSeconds, Collections.min(maxLoads.values()));
+      queuedSeconds -= sentLoad;
+      maxWaitSeconds = Math.max(maxWaitSeconds, queuedSeconds / load);
+      Arrays.setAll(fleet.rates, rank -> sentLoad * baseRates[rank]);
+      Map<String, Double> sentRates = sumOfferedRates();
+      getMaxRate =
+          node ->
+              sentLoad > 0.9 * maxLoads.getOrDefault(node, Double.MAX_VALUE)
+                  ? 0.999 * sentRates.get(node)
+                  : Double.MAX_VALUE;
+      runSeconds(1);
+    }
+
+    /** Returns the rate that it manages. A new one has handshakes, and then runs cold code. */
+    private double advancePrimary(String node) {
+      int seconds = secondsAsPrimary.merge(node, 1, Integer::sum);
+      return MEAN_MAX_RATE
+          * new SplittableRandom(node.hashCode()).nextDouble(0.8, 1.2)
+          * (seconds == 1 ? 0.1 : Math.min(1, 0.4 + 0.6 * seconds / COMPILATION_SECONDS));
+    }
+  }
+
   /** Returns the primary afterwards. */
   private String offerSealing(ShardPlacement shard, long term) {
     fleet.leader.execute(
@@ -358,14 +444,16 @@ class BurstDetectorTest {
     Map<NodeInfo, NodeLoad> loads = new HashMap<>();
     for (NodeInfo node : home.getState().nodes().values()) {
       double rate = offeredRates.getOrDefault(node.getName(), 0.0);
-      long delayMicros = rate > getMaxRate.applyAsDouble(node.getName()) ? 800_000 : 500;
+      boolean isBacklogged = node.getName().equals(backloggedNode);
+      long delayMicros =
+          isBacklogged || rate > getMaxRate.applyAsDouble(node.getName()) ? 800_000 : 500;
       NodeLoad.Builder load =
           NodeLoad.newBuilder()
               .setIntervalMillis(1_000)
               .setCoreCount(2)
               .setProcessorSpeed(getSpeed.applyAsInt(node.getName()));
       load.getWritesBuilder()
-          .setAnsweredCount(rate > 0 ? 300 : 0)
+          .setAnsweredCount(isBacklogged || rate > 0 ? 300 : 0)
           .setOfferedItemCount((long) rate)
           .setQueueDelayMicros(delayMicros)
           .setLatencyMicros(delayMicros + 4_000);
