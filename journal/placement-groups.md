@@ -88,6 +88,35 @@ Groups can gain little at this size, where a bulk contacts 10 primaries instead 
 
 Each driver wrote its own 100 streams, so a bulk spanned a quarter of the 400. The gain at 200 nodes has not been measured.
 
+## The sets of a small follower
+
+The sixth run's followers had six nodes per zone for up to 47 sets, and [spread each generation over several](bugs/fleet-9-split-generations-saturate-followers.md).
+To separate the number of shards from the number of nodes, a coordinator and four data nodes shared four cores, with TLS and data in memory. Eight streams had 1.2 million events in four generations, and took 6,000 events/s and 500 searches/s.
+The layouts alternated in the same JVMs. The figures are the CPU time of all nodes' HTTP and search threads, per search, and include the HTTP side of the writes.
+
+| Shards per generation | Nodes that hold them | us |
+|---|---|---|
+| 1 | 1 | 831, 703, 696 |
+| 4 | 1 | 940, 803, 847 |
+| 4 | 4 | 1,719, 1,763, 1,862 |
+
+So a further node costs about eight times as much as a further shard. A follower now puts as many sets of a group on the same nodes as have 60% of a mean node's load. Their primaries still differ where they can.
+The group counts with at least half the target rate per set, because the follower's rates precede a burst. An explicit `index.number_of_shards` is spread as before.
+
+These are from the real controller on synthetic measurements, right after the split and, in parentheses, 29 rollovers later. An unsplit follower of 18 nodes has 1.4 and 1.23.
+
+| Follower's nodes, and the rise of the load | Nodes of a zone per search, before | After | Busiest node / mean, before | After |
+|---|---|---|---|---|
+| 18, twofold | 2.5 (3.1) | 1.4 (1.4) | 2.77 (1.10) | 1.23 (1.23) |
+| 18, fourfold at once | 3.9 (4.8) | 2.6 (2.7) | 1.74 (1.09) | 1.20 (1.23) |
+| 36, fourfold | 4.2 (6.1) | 4.2 (4.3) | 3.21 (1.10) | 1.09 (1.11) |
+| 60, fourfold | 4.2 (5.7) | 4.1 (4.1) | 2.24 (1.39) | 1.35 (1.35) |
+| 18, one stream twentyfold | 3.9 (3.9) | 3.8 (3.8) | 1.08 (1.08) | 1.08 (1.26) |
+
+The last two columns improve because a set that the leader has just added counts like its group's first, and no longer as idle. Sharing nodes alone left 2.67 in the second row, and changed nothing in the fourth.
+The price of sharing is a coarser balance in the long run, as without a split. A limit of 110% instead of 60% gave 1.5 nodes per search in the second row, but its busiest node had 1.4 times the mean, and 1.7 times on 60 nodes.
+A leader does not share, because it splits a group in order to use other nodes.
+
 ## The rules
 
 Shard `n` of each stream's write index is on set `n` of its group.

@@ -4,6 +4,7 @@ import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardPlacementOrBuilder;
+import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.controller.state.Lists;
 import dev.convoy.protocol.controller.state.ShardCounts;
 import dev.convoy.protocol.controller.state.Transaction;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
 final class WriteBalancer {
   /** A set leaves nodes that hold this multiple of their {@link DiskShares share}. */
   private static final double MAX_USED_SHARE = 1.1;
+
+  /** Sets share nodes up to this part of a mean node's load. Larger units would balance badly. */
+  private static final double MAX_SHARED_RELATIVE_LOAD = 0.6;
 
   private static final double MIN_SHARE_GAIN = 0.05;
   private static final double MIN_BYTE_GAIN = 1 << 30;
@@ -51,6 +55,10 @@ final class WriteBalancer {
   private final Map<String, Integer> siblingCounts = new HashMap<>();
 
   private final List<String> siblingPrimaries = new ArrayList<>();
+  private final List<List<String>> siblingVoters = new ArrayList<>();
+
+  /** The shards of this index that get nodes of their own. The others share those in turn. */
+  private final int spreadCount;
 
   WriteBalancer(Transaction transaction, IndexInfo index) {
     this.transaction = transaction;
@@ -58,6 +66,24 @@ final class WriteBalancer {
     topology = transaction.getTopology();
     load = transaction.getSamples().getWriteLoad(transaction);
     shares = new DiskShares(transaction, load.getDataGrowth());
+    spreadCount = computeSpreadCount();
+  }
+
+  /**
+   * Each further node that a search reads costs about eight times as much as a further shard. A
+   * follower with fewer nodes than its leader's sets have voters therefore spreads a group only as
+   * far as its part of the load requires. See journal/placement-groups.md.
+   */
+  private int computeSpreadCount() {
+    if (!index.hasFollow() || !joinsReplicaSets() || !IndexSettings.hasAutomaticShardCount(index)) {
+      return index.getShardCount();
+    }
+    double disjointSetCount =
+        (double) topology.getDataNodes().size() / topology.getDesiredVoterCount(index);
+    double relativeShardLoad =
+        load.computeGroupFraction(index) * disjointSetCount / index.getShardCount();
+    int shardsPerNode = Math.max(1, (int) (MAX_SHARED_RELATIVE_LOAD / relativeShardLoad));
+    return Math.ceilDiv(index.getShardCount(), shardsPerNode);
   }
 
   /**
@@ -68,9 +94,17 @@ final class WriteBalancer {
    */
   void balanceShard(ShardPlacement.Builder shard, boolean isInherited) {
     ReplicaSets.Id set = ReplicaSets.Id.of(index, shard.getKey().getShard());
-    load.removeSet(set);
+    // The sets that share nodes move together, so the load of none counts against the others.
+    for (int number = set.number(); number < index.getShardCount(); number += spreadCount) {
+      load.removeSet(ReplicaSets.Id.of(index, number));
+    }
     List<String> proposed = List.copyOf(shard.getVotersList());
-    List<String> voters = isInherited ? reviewVoters(set, proposed) : findBestVoters(proposed);
+    List<String> voters;
+    if (set.number() >= spreadCount) {
+      voters = siblingVoters.get(set.number() - spreadCount);
+    } else {
+      voters = isInherited ? reviewVoters(set, proposed) : findBestVoters(proposed);
+    }
     assignVoters(shard, voters);
     load.putSet(set, voters, shard.getPrimary());
   }
@@ -121,6 +155,7 @@ final class WriteBalancer {
     }
     voters.forEach(node -> siblingCounts.merge(node, 1, Integer::sum));
     siblingPrimaries.add(shard.getPrimary());
+    siblingVoters.add(voters);
   }
 
   private boolean joinsReplicaSets() {

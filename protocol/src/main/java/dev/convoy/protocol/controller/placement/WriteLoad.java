@@ -39,6 +39,7 @@ final class WriteLoad {
   private final Map<String, Double> loadByNode = new HashMap<>();
   private final Map<String, Double> loadByPrimary = new HashMap<>();
   private final double dataGrowth;
+  private final double minSplitSetLoad;
   private double totalLoad;
 
   private record SetNodes(List<String> voters, String primary) {}
@@ -81,11 +82,37 @@ final class WriteLoad {
             shard.getPrimary());
       }
     }
+    minSplitSetLoad = ClusterSettings.getTargetShardRate(transaction.getCluster()) / 2.0;
     dataGrowth = DiskShares.forecastGrowth(transaction, rates);
   }
 
+  /** A set that the leader has added since this window began counts like its group's first. */
   double getSetLoad(ReplicaSets.Id set) {
-    return Math.max(set.group() == 0 ? 0 : MIN_SET_LOAD, loadBySet.getOrDefault(set, 0.0));
+    Double load = loadBySet.get(set);
+    if (set.group() == 0) {
+      return load == null ? 0 : load;
+    }
+    return Math.max(
+        MIN_SET_LOAD,
+        load == null ? loadBySet.getOrDefault(new ReplicaSets.Id(set.group(), "", 0), 0.0) : load);
+  }
+
+  /**
+   * Returns the part of all sets' load that the group of the new {@code index} has. The loads may
+   * precede a burst, so the group has at least that for which the leader keeps its sets.
+   */
+  double computeGroupFraction(IndexInfo index) {
+    double groupLoad = 0;
+    double otherLoad = 0;
+    for (Map.Entry<ReplicaSets.Id, Double> set : loadBySet.entrySet()) {
+      if (set.getKey().group() == index.getPlacementGroup()) {
+        groupLoad += set.getValue();
+      } else {
+        otherLoad += set.getValue();
+      }
+    }
+    groupLoad = Math.max(groupLoad, index.getShardCount() * minSplitSetLoad);
+    return groupLoad / (groupLoad + otherLoad);
   }
 
   double getMeanSetLoad() {

@@ -81,6 +81,33 @@ class PlacementGroupsTest {
   }
 
   @Test
+  void splitAddsNoNodeToTheSearchesOfASmallFollower() {
+    FleetFixture fleet = createSettledFleet(200, 18);
+    double nodesPerSearch = fleet.computeNodesPerSearch(fleet.follower);
+
+    Arrays.setAll(fleet.rates, rank -> 2 * fleet.rates[rank]);
+    fleet.runFor(RATE_WINDOW);
+    fleet.runFor(HOUR);
+
+    assertThat(listWriteShards(fleet.follower, 100)).hasSize(2);
+    assertThat(fleet.computeNodesPerSearch(fleet.follower)).isLessThan(1.1 * nodesPerSearch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"18, 2, 1", "18, 4, 1", "36, 4, 1", "60, 4, 1", "18, 1, 20", "36, 1, 20"})
+  void followerBalancesTheSetsOfASplit(int nodeCount, int generalFactor, int streamFactor) {
+    FleetFixture fleet = createSettledFleet(200, nodeCount);
+
+    Arrays.setAll(fleet.rates, rank -> generalFactor * fleet.rates[rank]);
+    fleet.rates[2] *= streamFactor;
+    fleet.runFor(RATE_WINDOW);
+
+    double meanNodeRate = 3 * Arrays.stream(fleet.rates).sum() / nodeCount;
+    assertThat(fleet.sumRates(fleet.follower, ShardPlacement::getVotersList).values())
+        .allMatch(rate -> rate < 1.4 * meanNodeRate);
+  }
+
+  @Test
   void firstStartRelievesTheHottestGroupAfterOneRateWindow() {
     var fleet = new FleetFixture(60, 60, 2 * TOTAL_RATE, Duration.ZERO);
     assertThat(fleet.sumRates(fleet.leader, ShardPlacement::getVotersList)).hasSize(3 * 12);
