@@ -35,7 +35,7 @@ In the [fourth fleet run](where-the-time-goes.md), writes halved 55 s after a zo
 and while they were catching up. The first came from primaries that were impaired by `CPU_STEAL` and had evidently had no usable backup; more followed from other nodes. On three of the new primaries, requests waited 200 to 1,100 s in sum for a worker, within about 12 s.
 The fault reproduces with few generations.
 
-`StartingNodes` now counts 60 survey rounds for each new session. Until then, no optional handover goes to that node from one that is offered 3% of the target rate or more. A drain or a failure does not wait, but prefers a warm successor.
+`StartingNodes` now counts 60 survey rounds for each new session. Until then, no optional handover goes to that node from one that is offered 3% of the target rate or more. A [drain waits too, and a light load waits for the catch-up](bugs/handover-3-drain-hands-over-to-starting-node.md). A failure does not wait, but prefers a warm successor.
 The count lives in the Raft leader's memory, and needs no new message. Its price is that a new leader takes all nodes of its first round for warm. New write shards ignore it, or the first nodes of a new cluster would get all primaries.
 
 Three nodes took 45,000 events/s in 33 streams with 8 older generations. One was killed, and restarted after 20 s on two cores of its own. The runs alternated, on a busy machine.
@@ -96,7 +96,29 @@ A handover costs 0.2 to 0.5 s of all bulks, then the columns and a new upload of
 | To a backup that is sealing | Not avoided. It took 294 ms in one run, as long as any other, and the backup now starts no further seal for 30 s |
 | To a voter that leads another set | [Avoided](bugs/handover-2-election-doubles-a-primary.md) |
 
+## The handshakes of a new primary
+
+The primary of a new set had no standby connections. When the sixth run doubled its load, three of the four new primaries that were examined spent 0.9 to 1.4 s on the handshakes of 200 coordinators.
+The old primaries fell to about a third of their rate for 5 s, because every bulk waits for all. A handover caused handshakes too: `WriteDetours` probes a silent primary on a connection of another purpose.
+
+`measure_primary.py --handover --regions 2 --rate 12500` ran with data in memory, and a script opened 200 mutual TLS connections to the successor at its election. The script stood for the coordinators; the real one had no standby connection either.
+
+| | Without the 200 handshakes | With them |
+|---|---|---|
+| Until half of them, and all, had finished, s | | 1.4 and 2.7, 1.3 and 2.3, 1.9 and 3.0 |
+| CPU time of the handshake thread, s | 0.1 at most | 1.4, 1.4, 1.4 |
+| Slowest bulk of the real coordinator, ms | 216, 386, 205 | 2,202, 2,357, 424 |
+
+The newest handshake runs first, so the real coordinator's probably waited for all the others in two runs. Two earlier runs, whose script closed its connections and timed them wrongly, had bulks of 424 and 223 ms; the left column alternated with those and with the first on the right.
+
+| Change | What it removes |
+|---|---|
+| Each coordinator connects to one more data node every 0.5 s in which it writes, starting after its own name | The handshakes at a split, once it has written for 100 to 150 s on 200 nodes (calculated) |
+| It also opens the connection for probes to each voter | Those after a handover or a failover that takes over 250 ms |
+
+The table shows what their absence gains; the changes themselves cannot be timed without 200 coordinators. On 200 nodes they raise a node's idle connection ends from about 50 to 470. Each pair exchanges a ping in 30 s, so a node handles about 16 a second (calculated).
+Clusters of over 512 nodes connect only to voters. Sending the probes on the connection for writes was rejected, because an overloaded primary would then look like a failed link.
+
 ## What still stands in the way
 
-The primary of a new set has no standby connections. When the sixth run doubled its load, three of the four new primaries that were examined spent 0.9 to 1.4 s on the handshakes of 200 coordinators, and all of them about 0.3 cores on compilation.
-The old primaries fell to about a third of their rate for 5 s, because every bulk waits for all. Connecting every node to every other in advance would take 40,000 connections, and was not tried.
+A new primary still spends about 0.3 cores on compilation, and [one stall of the fleet](bugs/fleet-10-new-primary-queues-writes.md) has no known cause.

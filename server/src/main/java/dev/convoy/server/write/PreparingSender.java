@@ -7,7 +7,6 @@ import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
-import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.time.Duration;
@@ -38,8 +37,7 @@ public final class PreparingSender implements PrimarySender, Closeable {
     this.nodeName = nodeName;
     this.sender = sender;
     this.getState = getState;
-    connections =
-        new StandbyConnections(address -> transport.openConnection(address, Action.SHARD_WRITE));
+    connections = new StandbyConnections(nodeName, transport::openConnection);
     warmUpThread = executors.createScheduler("write-warm-up");
     warmUp =
         new PrimaryWarmUp(
