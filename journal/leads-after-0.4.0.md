@@ -9,7 +9,6 @@ The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A mo
 
 | Lead | State |
 |---|---|
-| A power loss after a checkpoint that reuses the log entries of idle copies | Read |
 | `UnfinishedIndices` across a restart during the upload for an undelete | Read |
 | `startedWithShard` on a follower's empty copy | Read |
 | If two leaders point one alias at indices of different names, a delete through it gets 404 for the other index's documents | Read |
@@ -29,6 +28,8 @@ The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A mo
 | `q=n:*` gets 503 while any other field has unindexed values | Seen |
 | A key that has an alias but not its member gets 503 instead of 403 while the leader runs 0.4.0 | Seen |
 | In one of 24 [cold handovers](cold-primaries.md), the new primary's JVM stood still for 1.3 s without a collection or a safepoint | Seen |
+| While a drained node was refilled, the rebalancer moved 137 of 511 shards more than once in two minutes, and one four times. Each move keeps `_erasure` pending | Seen |
+| If a load balancer has only dedicated coordinators, and all restart within a minute, `StartupDiversion` fails every one's health check | Read |
 | A primary that gets SIGTERM may nominate a node that has just started; see [handover-3](bugs/handover-3-drain-hands-over-to-starting-node.md) | Read |
 | A follower that takes no records keeps its lease while its feed is open, and may block erasure beyond the lease period | Read |
 | Nothing renews a lease if the upstream changes while a follower's backups download. A pin that arrives after its release stays until it expires | Read |
@@ -54,3 +55,6 @@ The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A mo
 - **Upgrades from 0.4.0** lost no acknowledged write, with rollbacks, failovers, security and about 28 power losses.
 - **External versions** matched the manual's rule for 3,000 ids, with two and three leaders and with a tail that 0.4.0 held.
 - **Searches.** 1,899 searches on 0.4.0, the new code and OpenSearch showed four regressions: regexp-1, fields-1, highlight-1 and terms-1. None got 429 or 5xx.
+- **Write overload.** Three nodes of 4 GiB with ZGC were offered four times their capacity, for 630 s in bulks of 1,000 and for 330 s in bulks of 60,000. No node ended, every copy had the 107 million acknowledged events, and the cluster recovered in 37 and 6 s.
+- **Limits.** About 75 requests at a documented size limit, and as many just past it, ended no node of 4 GiB. Nor did 27 large ones with nine clients each. Not tried: the catalog's limit, and the documents of a shard.
+- **Speed changes.** Twelve nodes with heaps of 2 GiB, which enable the warm-up and the deferred work, and 1,700 shards gave no wrong answer through kills, pauses, partitions and drains.
