@@ -18,9 +18,11 @@ class Status(enum.Enum):
 
 @dataclasses.dataclass(frozen=True)
 class Result:
+    """`setup_errors` has the verdicts of the attempts that ended in a setup error."""
     name: str
     status: Status
     message: str = ""
+    setup_errors: tuple[str, ...] = ()
 
 
 @dataclasses.dataclass(frozen=True)

@@ -18,6 +18,17 @@ def format_counts(results: list[Result]) -> str:
     return ", ".join(f"{counts[status]} {status.value}" for status in Status)
 
 
+def format_setup_errors(completions: list[Completion]) -> list[str]:
+    """Returns the summary's lines about each script that had a setup error, whatever its final status."""
+    lines = []
+    for completion in sorted(completions, key=lambda completion: completion.job.name):
+        for result in completion.results:
+            if result.setup_errors:
+                lines.append(f"RETRIED {result.name}: {result.status.value} after these setup errors; see {completion.log_path}")
+                lines += [f"    {error[:MAX_LINE_LENGTH]}" for error in result.setup_errors]
+    return lines
+
+
 def has_failed(completion: Completion) -> bool:
     return any(result.status is Status.FAILED for result in completion.results)
 
@@ -47,6 +58,8 @@ class Report:
         for status in (Status.SKIPPED, Status.FAILED):
             for result in sorted((result for result in results if result.status is status), key=lambda result: result.name):
                 print(format_result(result))
+        for line in format_setup_errors(self.completions):
+            print(line)
         print(f"{len(self.completions)} jobs took {self.format_elapsed_time()}, with the build, and "
               f"{sum(completion.cost.cpu_seconds for completion in self.completions):.0f} CPU seconds.")
         print(format_counts(results), flush=True)

@@ -85,10 +85,12 @@ class ScriptJob(Job):
         self.is_open, self.script, self.installation = bug.status == "open", script, installation
 
     def run(self, context: JobContext) -> list[Result]:
-        return [Result(self.name, *self.check_script(context))]
+        setup_errors: list[str] = []
+        status, message = self.check_script(context, setup_errors)
+        return [Result(self.name, status, message, tuple(setup_errors))]
 
-    def check_script(self, context: JobContext) -> tuple[Status, str]:
-        """A violation is final, so no repetition can hide one."""
+    def check_script(self, context: JobContext, setup_errors: list[str]) -> tuple[Status, str]:
+        """A violation is final, so no repetition can hide one. A setup error may be a hang, so each is added to `setup_errors`."""
         source = self.script.read_text()
         launcher = self.installation.launcher if self.script.parent.name in PLAIN_JVM_DIRECTORIES else self.installation.fast_launcher
         environment = create_environment(launcher, context)
@@ -100,6 +102,8 @@ class ScriptJob(Job):
                 return Status.SKIPPED, f"the Git history lacks commit {commit}"
         for attempt in range(1, MAX_ATTEMPT_COUNT + 1):
             outcome, verdict = parse_verdict(*context.run_process([sys.executable, self.script], ROOT_DIRECTORY, environment, TIMEOUT_SECONDS))
+            if outcome is Outcome.SETUP_ERROR:
+                setup_errors.append(verdict)
             if attempt > 1:
                 verdict = f"(attempt {attempt}) {verdict}"
             if outcome is Outcome.SKIPPED:

@@ -1,4 +1,6 @@
 """Tests of the runner itself: above all, that it reports no test as passed that did not run."""
+import contextlib
+import io
 import os
 import pathlib
 import random
@@ -6,13 +8,16 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from unittest import mock
 
+from .build import RELEASE_COMMITS
 from .costs import DEFAULT_COST, Cost, estimate_cost
 from .jobs import Job, JobContext, Result, Selection, Status
 from .junit import TestMethod, parse_results
 from .links import list_anchors, list_dead_links
+from .report import Report
 from .scheduler import Capacity, JobQueue, run_jobs
-from .scripts import Outcome, parse_verdict
+from .scripts import Bug, Outcome, ScriptJob, parse_verdict
 
 
 class EmptyJob(Job):
@@ -95,6 +100,19 @@ class ResultTest(unittest.TestCase):
         for exit_status, output, expected in ((0, "OK: a", Outcome.CORRECT), (1, "log\nVIOLATION: b", Outcome.VIOLATION),
                                               (0, "", Outcome.SETUP_ERROR), (1, "OK: a\nTraceback", Outcome.SETUP_ERROR)):
             self.assertEqual(parse_verdict(exit_status, output)[0], expected)
+
+    def test_summary_has_the_setup_errors_of_a_script_that_passed(self) -> None:
+        script = pathlib.Path(__file__)
+        job = ScriptJob(Bug("planted-1", "fixed", script, [script]), script, mock.Mock())
+        job.needs_ports, report = False, Report()
+        attempts = [(2, "SETUP ERROR: home is not writable"), (-15, ""), (0, "OK: a")]
+        with tempfile.TemporaryDirectory() as directory, contextlib.redirect_stdout(io.StringIO()) as output, \
+                mock.patch.object(JobContext, "run_process", side_effect=attempts), mock.patch.dict(RELEASE_COMMITS, clear=True):
+            (completion,) = run_jobs(JobQueue([job], {}, Capacity(1, 1, 1)), pathlib.Path(directory), 0)
+            report.add_completion(completion, 1)
+            report.print_summary()
+        self.assertIn(f"RETRIED {job.name}: passed after these setup errors; see {completion.log_path}\n"
+                      "    SETUP ERROR: home is not writable\n    exit status -15 without a verdict\n", output.getvalue())
 
     def test_patterns_match_whole_components(self) -> None:
         selection = Selection(["store-1", "^server.search", "FaultTest#kill*", "!SlowTest", "^FaultTest"])
