@@ -14,4 +14,4 @@ Each clause and term is a step. The account checks the deadline every 8 steps an
 
 **Cost.** Two scoped bindings for the planning of a read, one for each compiled plan, and a lookup per step. It was not benchmarked.
 
-**Left.** Parsed mappings check the deadline but take no heap from the account ([limit-10](bugs/limit-10-search-over-many-mappings.md)): searches share them through a cache, so charging each search for all would refuse ordinary ones.
+Parsed mappings are shared between searches, so the node charges each once ([limit-10](bugs/limit-10-search-over-many-mappings.md)).

@@ -4,10 +4,9 @@
 Steps: create 1,500 empty indices, which take two thirds of the catalog's limit. Each has the 980 fields that dynamic mapping makes of
 490 strings, and one field of its own. Send up to 16 searches without a body for all of them, one every 0.7 s.
 In the control all indices have the same mapping.
-Expected: 200 or 429.
-Actual: each search parses and holds every distinct mapping, and the node exits with OutOfMemoryError
-or answers none of the searches within 100 s.
-This case depends on timing.
+Expected: every search is answered, and at least one with 200.
+Before the fix: each search parses and holds every distinct mapping, and the node exits with OutOfMemoryError,
+or all searches time out.
 """
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -36,7 +35,7 @@ def run_scenario(cluster: Cluster) -> Result:
             time.sleep(0.7)
         statuses = [search.result() for search in searches]
     is_violated, summary = check_survival(cluster, f"{len(statuses)} searches over {creations.count(200)} indices got {sorted(set(statuses))}")
-    return is_violated or 0 in statuses, summary
+    return is_violated or 0 in statuses or 200 not in statuses, summary
 
 
 run_case(run_scenario)

@@ -41,7 +41,7 @@ public final class MemoryBudget {
     reserve(bytes, /* leavesHeadroom= */ true, ErrorCode.OVERLOADED);
   }
 
-  void reserve(long bytes, boolean leavesHeadroom, ErrorCode refusalCode) {
+  public void reserve(long bytes, boolean leavesHeadroom, ErrorCode refusalCode) {
     MemoryBudget exhausted = reserveOrFindExhausted(bytes, leavesHeadroom);
     if (exhausted != null) {
       throw new ConvoyException(

@@ -1,15 +1,12 @@
 package dev.convoy.index.mapping;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Interner;
 import dev.convoy.index.mapping.ObjectField.Dynamic;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
-import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.ClusterInfo;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -47,24 +44,12 @@ public final class Mapping {
           "_routing",
           "_field_names",
           "_ignored");
-  private static final int MAX_CACHED_TREE_BYTES = 32 << 20;
 
   /** Earlier releases stored mappings whose dotted names had expanded past the usual limit. */
   private static final JsonMapper STORED_MAPPER = Json.createMapper(2 * Json.MAX_NESTING_DEPTH);
 
-  /** Thousands of backing indices have the same mapping and share one instance. */
-  private static final Cache<String, Mapping> CACHE =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_CACHED_TREE_BYTES)
-          .<String, Mapping>weigher(
-              (json, mapping) ->
-                  Math.clamp(
-                      JsonTreeSize.estimateBytes(json.getBytes(StandardCharsets.UTF_8))
-                          + mapping.estimatePathBytes(),
-                      0,
-                      Integer.MAX_VALUE))
-          .build();
+  /** The mappings of a stream's generations differ in few of their fields. */
+  private static final Interner<MappedField> SHARED_FIELDS = Interner.newWeakInterner();
 
   private final JsonNode root;
   private final String json;
@@ -80,10 +65,27 @@ public final class Mapping {
 
   private final int maxMultiFieldCount;
 
-  /** {@code leadingNames} get the first ordinals; other fields follow in tree order. */
+  private final boolean sharesFields;
+
+  /** The heap of the fields that no other mapping had. Only the constructor changes it. */
+  private long ownFieldBytes;
+
+  /** Zero until it is first estimated. */
+  private volatile long heapBytes;
+
   private Mapping(JsonNode root, List<String> leadingNames) {
+    this(root, leadingNames, null);
+  }
+
+  /**
+   * @param leadingNames get the first ordinals; other fields follow in tree order
+   * @param cacheKey the JSON under which {@link MappingCache} will hold this instance, if any
+   */
+  private Mapping(JsonNode root, List<String> leadingNames, @Nullable String cacheKey) {
     this.root = root;
-    this.json = root.toString();
+    String canonicalJson = root.toString();
+    this.json = cacheKey != null && cacheKey.equals(canonicalJson) ? cacheKey : canonicalJson;
+    this.sharesFields = cacheKey != null;
     var ordinals = new HashMap<String, Integer>();
     leadingNames.forEach(name -> ordinals.put(name, ordinals.size()));
     addObject("", root, Dynamic.TRUE, ordinals);
@@ -100,7 +102,7 @@ public final class Mapping {
   /** Parses the content of {@code mappings}; blank text is the empty mapping. Cached. */
   public static Mapping parse(String json) {
     try {
-      return json.isBlank() ? EMPTY : CACHE.get(json, key -> fromTree(STORED_MAPPER.readTree(key)));
+      return json.isBlank() ? EMPTY : MappingCache.getOrParse(json, Mapping::parseForCache);
     } catch (JacksonException e) {
       throw createParsingError("Failed to parse mapping: " + Json.describeError(e));
     }
@@ -317,10 +319,24 @@ public final class Mapping {
     return json;
   }
 
-  private long estimatePathBytes() {
-    return Stream.concat(fieldsByName.keySet().stream(), objectsByName.keySet().stream())
-        .mapToLong(String::length)
-        .sum();
+  /** Returns the heap without the JSON, and without the fields that older instances provided. */
+  public long estimateHeapBytes() {
+    long byteCount = heapBytes;
+    if (byteCount == 0) {
+      byteCount =
+          ownFieldBytes
+              + MappingSize.estimateTreeBytes(root)
+              + (long) MappingSize.NAME_ENTRY_BYTES * (fields.size() + objectsByName.size())
+              + objectsByName.keySet().stream().mapToLong(String::length).sum()
+              + aliasesByName.values().stream().mapToLong(MappingSize::estimateFieldBytes).sum();
+      heapBytes = byteCount;
+    }
+    return byteCount;
+  }
+
+  private static Mapping parseForCache(String json) {
+    return new Mapping(
+        MappingNormalizer.normalizeRoot(STORED_MAPPER.readTree(json)), List.of(), json);
   }
 
   private static void checkEarlierTypes(JsonNode definition) {
@@ -420,13 +436,22 @@ public final class Mapping {
             definition.path("ignore_malformed").asBoolean(false),
             nullValue == null ? null : MappingNormalizer.formatValue(nullValue),
             List.copyOf(multiFields));
-    if (hasNanos) {
-      field = addNanosColumn(field, ordinals);
-    } else if (isFlattened) {
+    field = registerField(hasNanos ? addNanosColumn(field, ordinals) : field);
+    if (isFlattened) {
       flattenedFields.add(field);
     }
-    fieldsByName.put(path, field);
     return field;
+  }
+
+  /** Returns the instance that this mapping holds for {@code field}. */
+  @SuppressWarnings("ReferenceEquality") // The interner returns its argument only if that is new.
+  private MappedField registerField(MappedField field) {
+    MappedField shared = sharesFields ? SHARED_FIELDS.intern(field) : field;
+    if (shared == field) {
+      ownFieldBytes += MappingSize.estimateFieldBytes(field);
+    }
+    fieldsByName.put(shared.name(), shared);
+    return shared;
   }
 
   /** Returns {@code field} with its hidden column as a further multi-field. */
@@ -434,15 +459,15 @@ public final class Mapping {
     String name = field.name() + Conversion.NanosDate.SUFFIX;
     int ordinal = ordinals.computeIfAbsent(name, _ -> ordinals.size());
     MappedField hidden =
-        field.derive(
-            name,
-            name,
-            ordinal,
-            FieldType.LONG,
-            field.dateFormat(),
-            new Conversion.NanosDate(true),
-            List.of());
-    fieldsByName.put(name, hidden);
+        registerField(
+            field.derive(
+                name,
+                name,
+                ordinal,
+                FieldType.LONG,
+                field.dateFormat(),
+                new Conversion.NanosDate(true),
+                List.of()));
     return field.derive(
         field.name(),
         field.name(),

@@ -69,8 +69,9 @@ public final class FieldResolver {
     }
     List<Mapping> mappings = new ArrayList<>(newestFirst.size());
     for (String json : newestFirst) {
-      CompilationAccount.chargeStep(0);
-      mappings.add(Mapping.parse(json));
+      Mapping mapping = Mapping.parse(json);
+      CompilationAccount.chargeSharedStep(mapping, mapping.estimateHeapBytes());
+      mappings.add(mapping);
     }
     var resolver = new FieldResolver(mappings);
     resolver.resolveDateFormats();
@@ -86,7 +87,7 @@ public final class FieldResolver {
   /** Returns the mapping under which {@code snapshot} is searched. */
   public static Mapping getSearchMapping(IndexInfo index, ShardSnapshot snapshot) {
     return ShardReadException.attributeFailure(
-        snapshot.getShardId(), () -> ShardLayout.getOrCreate(index, snapshot).mapping());
+        snapshot.getShardId(), () -> ShardLayout.getOrCreate(index, snapshot).getMapping(snapshot));
   }
 
   /** Returns the indices of {@code shardIds} in an order that {@link #resolveFields} accepts. */

@@ -230,7 +230,10 @@ public final class SearchExecution {
         ShardReadException.attributeFailure(
             shard.snapshot.getShardId(),
             () -> ShardLayout.getOrCreate(shard.index, shard.snapshot));
-    SearchPlan plan = preparePlan(layout.mapping(), layout.maxResultWindow());
+    Mapping mapping =
+        ShardReadException.attributeFailure(
+            shard.snapshot.getShardId(), () -> layout.getMapping(shard.snapshot));
+    SearchPlan plan = preparePlan(mapping, layout.maxResultWindow());
     TimeBoundedQuery query = plan.query();
     if (query.isBounded()
         && !plan.request().aggregations().readsUnmatchedDocuments()
@@ -245,8 +248,7 @@ public final class SearchExecution {
         !request.aggregations().isEmpty()
             ? resultCaches
                 .computeIfAbsent(
-                    layout.mapping(),
-                    _ -> Optional.ofNullable(ResultCache.open(plan, budget.getCache())))
+                    mapping, _ -> Optional.ofNullable(ResultCache.open(plan, budget.getCache())))
                 .orElse(null)
             : null;
     return new ShardTask(shard.snapshot, layout, plan, cache);
@@ -404,6 +406,8 @@ public final class SearchExecution {
   private SearchPlan compilePlan(Mapping mapping) {
     if (!plans.isEmpty()) {
       budget.checkDeadline();
+      // Most searches have one mapping, and need not contend for its reservation.
+      budget.reserveSharedBytes(mapping, mapping.estimateHeapBytes());
     }
     SearchPlan plan = request.trialPlan().takeOrCompile(request, mapping, budget);
     budget.reserveBytes(plan.heapBytes());

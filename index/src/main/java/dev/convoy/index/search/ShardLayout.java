@@ -5,6 +5,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.proto.IndexInfo;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  * What every search of one state of a shard needs first. Deriving it per search would take a dozen
  * cache misses in each old generation, even in those that a time range excludes.
  *
+ * @param mappingReference is weak, because the budget of loaded shards counts only their columns
  * @param cacheKey identifies this state and index. It is null with a memory tail, which the next
  *     write changes.
  */
 record ShardLayout(
     IndexInfo index,
-    Mapping mapping,
+    WeakReference<Mapping> mappingReference,
     long maxResultWindow,
     List<SegmentTimestamps> newestFirst,
     long minTimestamp,
@@ -45,7 +47,7 @@ record ShardLayout(
     var layout =
         new ShardLayout(
             index,
-            selectMapping(index, snapshot),
+            new WeakReference<>(selectMapping(index, snapshot)),
             SearchLimits.getMaxResultWindow(index),
             List.of(segments),
             minTimestamp,
@@ -53,6 +55,24 @@ record ShardLayout(
             hasTail ? null : new Object());
     snapshot.setAttachment(layout);
     return layout;
+  }
+
+  /** Returns the mapping under which {@code snapshot}, which has this layout, is searched. */
+  Mapping getMapping(ShardSnapshot snapshot) {
+    Mapping mapping = mappingReference.get();
+    if (mapping == null) {
+      mapping = selectMapping(index, snapshot);
+      snapshot.setAttachment(
+          new ShardLayout(
+              index,
+              new WeakReference<>(mapping),
+              maxResultWindow,
+              newestFirst,
+              minTimestamp,
+              maxTimestamp,
+              cacheKey));
+    }
+    return mapping;
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.CompilationAccount;
 import dev.convoy.index.search.common.IdleCores;
 import dev.convoy.index.search.common.SearchBudget;
@@ -83,6 +84,72 @@ final class SearchBudgetCoverageTest {
               CompilationAccount.runCompilation(
                   budget, () -> FieldResolver.resolveMappings(request, mappings)));
     }
+  }
+
+  @Test
+  void distinctMappingsAreChargedToTheSearch() {
+    List<String> mappings = listMappings(400);
+    SearchRequest request = parseRequest("{}");
+    try (SearchBudget budget = createBudget(Integer.MAX_VALUE)) {
+      assertExhaustsHeap(
+          () ->
+              CompilationAccount.runCompilation(
+                  budget, () -> FieldResolver.resolveMappings(request, mappings)));
+      assertThat(heap.getUsedBytes()).isZero();
+      assertExhaustsHeap(() -> prepareIndices(mappings, budget));
+    }
+    assertThat(heap.getUsedBytes()).isZero();
+  }
+
+  /** The heap holds these mappings only if they share their fields, and then only once. */
+  @Test
+  void concurrentSearchesShareTheirMappings() {
+    List<String> mappings = listMappings(168);
+    try (SearchBudget second = createBudget(Integer.MAX_VALUE)) {
+      try (SearchBudget first = createBudget(Integer.MAX_VALUE)) {
+        prepareIndices(mappings, first);
+        prepareIndices(mappings, second);
+      }
+      assertThat(heap.getUsedBytes()).isGreaterThan(HEAP_BYTES / 2);
+    }
+    assertThat(heap.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void mappingThatIsInUseOutlivesTheCache() {
+    String json = "{\"_meta\":{\"tree\":[" + repeat("{}", 200_000) + "]}}";
+    Mapping mapping = Mapping.parse(json);
+
+    assertThat(mapping.estimateHeapBytes()).isGreaterThan(32 << 20);
+    assertThat(Mapping.parse(json)).isSameAs(mapping);
+  }
+
+  @Test
+  void shardIsSearchedAfterItsMappingWasCollected() throws IOException {
+    writeDocuments(List.of("{'tag':'other'}"));
+    try (ShardSnapshot snapshot = shard.engine().acquireSnapshot()) {
+      ShardLayout layout = ShardLayout.getOrCreate(shard.index(), snapshot);
+      Mapping expected = layout.getMapping(snapshot);
+      layout.mappingReference().clear();
+
+      assertThat(FieldResolver.getSearchMapping(shard.index(), snapshot)).isSameAs(expected);
+    }
+  }
+
+  /** Returns mappings of 301 fields that differ in the last one. */
+  private static List<String> listMappings(int count) {
+    String fields =
+        IntStream.range(0, 300).mapToObj("'f%d':{'type':'long'},"::formatted).collect(joining());
+    return IntStream.range(0, count)
+        .mapToObj(index -> "{'properties':{%s'own%d':{'type':'long'}}}".formatted(fields, index))
+        .map(json -> json.replace('\'', '"'))
+        .toList();
+  }
+
+  private void prepareIndices(List<String> mappings, SearchBudget budget) {
+    var execution = new SearchExecution(parseRequest("{}"), budget);
+    mappings.forEach(
+        json -> execution.prepareIndex(shard.index().toBuilder().setMappingJson(json).build()));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.convoy.index.search.common;
 
 import dev.convoy.model.ConvoyException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,22 +45,39 @@ public final class CompilationAccount {
 
   /** Charges the calling thread's compilation, if any, for a step that keeps {@code byteCount}. */
   public static void chargeStep(long byteCount) {
+    chargeCurrent(account -> account.addStep(byteCount));
+  }
+
+  /** Like {@link #chargeStep}, for a step that keeps an object that other searches may hold. */
+  public static void chargeSharedStep(Object object, long byteCount) {
+    chargeCurrent(
+        account -> {
+          account.getHeapBudget().reserveSharedBytes(object, byteCount);
+          account.addStep(0);
+        });
+  }
+
+  private static void chargeCurrent(Consumer<CompilationAccount> charge) {
     if (CURRENT.isBound()) {
       try {
-        CURRENT.get().addStep(byteCount);
+        charge.accept(CURRENT.get());
       } catch (ConvoyException failure) {
         throw new BudgetException(failure);
       }
     }
   }
 
+  private SearchBudget getHeapBudget() {
+    if (heapBudget == null) {
+      heapBudget = budget.createChild();
+    }
+    return heapBudget;
+  }
+
   private void addStep(long byteCount) {
     unreservedBytes += byteCount;
     if (unreservedBytes >= MIN_RESERVATION_BYTES) {
-      if (heapBudget == null) {
-        heapBudget = budget.createChild();
-      }
-      heapBudget.reserveBytes(unreservedBytes);
+      getHeapBudget().reserveBytes(unreservedBytes);
       unreservedBytes = 0;
     }
     if (++stepCount % STEPS_PER_CHECK == 0) {

@@ -6,6 +6,8 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryAccount;
 import dev.convoy.model.MemoryBudget;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -34,6 +36,7 @@ public final class SearchBudget extends ReadTrial implements AutoCloseable {
   private long trialEndNanos;
 
   private long spareBytes;
+  private final List<Object> sharedObjects = new ArrayList<>();
   private @Nullable ShardSnapshot snapshot;
   private volatile boolean closed;
 
@@ -184,6 +187,17 @@ public final class SearchBudget extends ReadTrial implements AutoCloseable {
   }
 
   /**
+   * Like {@link #reserveBytes}, for an object that other searches may hold too. The node charges it
+   * once. {@link #adoptMemory} does not take it over.
+   */
+  public synchronized void reserveSharedBytes(Object object, long byteCount) {
+    if (!closed) {
+      resources.sharedReservations().retainObject(object, byteCount);
+      sharedObjects.add(object);
+    }
+  }
+
+  /**
    * Throws a 429 if {@code totalCount} parts like the {@code sampleCount} that took {@code
    * sampleBytes} exceed the whole budget. The parts may differ, so this applies only while the node
    * is short of heap, and does not prolong that time.
@@ -210,6 +224,14 @@ public final class SearchBudget extends ReadTrial implements AutoCloseable {
   public void close() {
     closed = true;
     memory.close();
+    releaseSharedObjects();
+  }
+
+  private synchronized void releaseSharedObjects() {
+    for (Object object : sharedObjects) {
+      resources.sharedReservations().releaseObject(object);
+    }
+    sharedObjects.clear();
   }
 
   /** Returns the number of bytes that it had to reserve in the shared budget. */

@@ -9,8 +9,17 @@ import dev.convoy.model.MemoryBudget;
  *     throwing
  */
 public record SearchResources(
-    MemoryBudget memory, SearchCache cache, IdleCores idleCores, Runnable preemptionPoint) {
+    MemoryBudget memory,
+    SearchCache cache,
+    IdleCores idleCores,
+    Runnable preemptionPoint,
+    SharedReservations sharedReservations) {
   private static final long STANDALONE_CACHE_BYTES = 64 << 20;
+
+  public SearchResources(
+      MemoryBudget memory, SearchCache cache, IdleCores idleCores, Runnable preemptionPoint) {
+    this(memory, cache, idleCores, preemptionPoint, new SharedReservations(memory));
+  }
 
   /** Returns resources for searches outside a node. */
   public static SearchResources createUnlimited() {

@@ -1,0 +1,31 @@
+package dev.convoy.index.mapping;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.function.Function;
+
+/**
+ * Holds one instance per mapping for as long as anything uses it, and the most used ones beyond
+ * that. Thousands of backing indices, and all concurrent searches of them, share the instance.
+ */
+final class MappingCache {
+  private static final int MAX_RETAINED_BYTES = 32 << 20;
+
+  private static final Cache<String, Mapping> REACHABLE =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
+  private static final Cache<String, Mapping> RETAINED =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_RETAINED_BYTES)
+          .<String, Mapping>weigher(
+              (json, mapping) ->
+                  Math.clamp(json.length() + mapping.estimateHeapBytes(), 0, Integer.MAX_VALUE))
+          .build();
+
+  private MappingCache() {}
+
+  static Mapping getOrParse(String json, Function<String, Mapping> parser) {
+    return RETAINED.get(json, key -> REACHABLE.get(key, parser));
+  }
+}
