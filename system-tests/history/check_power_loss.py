@@ -5,6 +5,7 @@ Usage: CONVOY=bin/convoy PYTHONPATH=system-tests/cases/lib check_power_loss.py [
 The seed fixes the choices of the main thread, but not the timing. --disk xfs or ext4 needs root, and --fill and --disk-failure need one of them.
 Exit status 1: an acknowledged write or catalog change is lost, copies differ, a node does not start, or the cluster does not become green.
 --idle-streams N adds streams that are rarely written, and a filler index whose writes make the log start and delete segments.
+--upgrade-from with release 0.4.0 needs --directory-loss 0, because that release does not sync its Raft directories.
 --skip-fsync makes the library ignore the fsyncs of log segments, which must give exit status 1.
 """
 from __future__ import annotations
@@ -23,7 +24,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from common import call_api, log_message, send_request, wait_until
+from common import LAUNCHER, call_api, log_message, send_request, wait_until
 from power import DISK_KINDS, LoopDisk, Node, TrackedDisk, cut_power, enter_mount_namespace, get_health, is_green, run_case, start_nodes
 
 CRASH_POINTS = [("link", "/shards/", 2), ("unlink", "/shards/", 6), ("any", "/shards/", 40), ("any", "/shards/", 10), ("rename", "/shards/", 0),
@@ -260,7 +261,8 @@ def run_rounds(options: argparse.Namespace) -> tuple[bool, str]:
         return disk
 
     environment = {"POWER_SKIP_FSYNC": "1"} if options.skip_fsync else {"POWER_WRITE_FAULTS": "1"} if options.errors else {}
-    with start_nodes(options.nodes, create_disk, options.store, environment) as nodes:
+    with start_nodes(options.nodes, create_disk, options.store, environment,
+                     controller_count=options.controllers, launcher=options.upgrade_from) as nodes:
         port, workload, cut_count = nodes[0].port, Workload(nodes, options.padding, options.idle_streams), 0
         call_api(port, "PUT", "/_cluster/settings", {"persistent": {"cluster.undelete.period": "0s", "cluster.generation.freeze_delay": "5s"}})
         call_api(port, "PUT", "/_index_template/ev", {"index_patterns": ["ev-*"], "data_stream": {}, "template": {
@@ -275,7 +277,7 @@ def run_rounds(options: argparse.Namespace) -> tuple[bool, str]:
                 send_request(port, "PUT", "/filler", {"mappings": MAPPINGS})
             workload.start(round_number)
             time.sleep(random.uniform(1, 5))
-            victims = random.sample(nodes, random.choice([1, min(2, len(nodes)), len(nodes), len(nodes)]))
+            victims = random.sample(nodes, random.choice([1, min(2, len(nodes)), len(nodes), len(nodes), *range(3, len(nodes))]))
             if options.fill:
                 fill_disks(workload, victims)
             elif options.disk_failure:
@@ -307,6 +309,8 @@ def run_rounds(options: argparse.Namespace) -> tuple[bool, str]:
                 victims = []
             cut_power(victims)
             cut_count += len(victims)
+            for node in victims:
+                node.launcher = LAUNCHER
             log_message(f"round {round_number}: cut {[node.name for node in victims]}, acknowledged {workload.acknowledged_count}")
             if len(victims) == 1 and len(nodes) > 1:
                 time.sleep(random.uniform(0, 8))
@@ -356,6 +360,7 @@ def run_rounds(options: argparse.Namespace) -> tuple[bool, str]:
                 cut_count += len(victims)
                 log_message("cut during a shutdown:", [node.name for node in victims])
                 for node in victims:
+                    node.launcher = LAUNCHER
                     node.start()
                 wait_until(lambda: is_green(nodes), 90)
 
@@ -365,6 +370,8 @@ if __name__ == "__main__":
     parser.add_argument("--disk", choices=DISK_KINDS, default="tracked")
     parser.add_argument("--disk-size", default="700M")
     parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--controllers", type=int, default=0, help="by default three, or one with fewer nodes")
+    parser.add_argument("--upgrade-from", default=LAUNCHER, metavar="LAUNCHER", help="the release that each node runs until its first power loss")
     parser.add_argument("--store", action="store_true")
     parser.add_argument("--seconds", type=int, default=150)
     parser.add_argument("--seed", type=int, default=1)
