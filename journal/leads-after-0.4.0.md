@@ -5,14 +5,14 @@ The leads that became bugs are in [bugs](bugs).
 
 ## May lose data or answer wrongly
 
-The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A model tester of the later fixes and of the work on idle copies had no time for these:
+The earlier leads each have a file in [bugs](bugs), as fixed or as dismissed. A model tester of the operator's tools had no time for these:
 
 | Lead | State |
 |---|---|
-| `UnfinishedIndices` across a restart during the upload for an undelete | Read |
-| `startedWithShard` on a follower's empty copy | Read |
-| If two leaders point one alias at indices of different names, a delete through it gets 404 for the other index's documents | Read |
-| `_flush` may report success after 20 s while the store hangs; see sequel-4 | Read |
+| If a merge renames an unwritten restore from another name, complete reads of that name lack the restored documents. [rejoin-6](bugs/rejoin-6-restored-index-of-tail-splits-no-name.md) makes that exception, but catalog.md does not | Seen |
+| The leader's own restored index keeps `is_unwritten_copy` after writes. If a merge gives its name to an alias, a delete through that alias may miss its documents | Read |
+| `accept_loss?unindexed_values=true` also clears an entry that was added after the operator had looked | Read |
+| A removal deletes a snapshot's root last. If it stops before that, a rebuilt or adopted catalog may list the snapshot as `SUCCESS` without its objects | Read |
 
 ## Refusals, stalls and reports
 
@@ -31,6 +31,9 @@ The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A mo
 | While a drained node was refilled, the rebalancer moved 137 of 511 shards more than once in two minutes, and one four times. Each move keeps `_erasure` pending | Seen |
 | If a load balancer has only dedicated coordinators, and all restart within a minute, `StartupDiversion` fails every one's health check | Read |
 | A primary that gets SIGTERM may nominate a node that has just started; see [handover-3](bugs/handover-3-drain-hands-over-to-starting-node.md) | Read |
+| `PUT /_cluster/controllers/{node}` answers before the node is a member. Losing one of two controllers' disks in that second needed `_trust_local_log` | Seen |
+| Two controllers cannot become one: the `DELETE` refuses a running one, and stopping it ends the majority | Seen up to the refusal |
+| After three restores of a region and a corrupt list of snapshots, the cluster refused to delete a snapshot of its first restore | Seen |
 | A follower that takes no records keeps its lease while its feed is open, and may block erasure beyond the lease period | Read |
 | Nothing renews a lease if the upstream changes while a follower's backups download. A pin that arrives after its release stays until it expires | Read |
 | A scroll over a stream gets 404 once retention deletes any of its generations | Read |
@@ -45,8 +48,8 @@ The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A mo
 
 - The simulator has no restricted follower, which is where core-1 to core-5 were. It runs no leases of commands, and `--names` has no group, keys or lagging nodes.
 - Six fault scripts, but no random seeds, check the rules of retention.
-- Not run: five controllers under power loss, power loss on data of 0.4.0, snapshots or changes of controllers while releases are mixed, and Object Lock by a second tester.
-- No second tester has tried the fixes of rejoin-1 to -6, archive-1 to -5, late-2 to -4, hidden-2 and crash-7. Those of dependency-9, import-2, admin-4, threshold-1 to -3, design-4, design-6, shipper-5, query-2, query-7, lead-15 and the heap and time limits were only read.
+- No second tester has run Object Lock, or the trigger of tombstone-4. The fixes of sequel-1 and tombstone-4 were only read.
+- The fixes of dependency-9, import-2, admin-4, threshold-1 to -3, design-4, design-6, shipper-5, query-2, query-7, lead-15 and the heap and time limits were only read.
 
 ## What held
 
@@ -58,3 +61,7 @@ The first leads each have a file in [bugs](bugs), as fixed or as dismissed. A mo
 - **Write overload.** Three nodes of 4 GiB with ZGC were offered four times their capacity, for 630 s in bulks of 1,000 and for 330 s in bulks of 60,000. No node ended, every copy had the 107 million acknowledged events, and the cluster recovered in 37 and 6 s.
 - **Limits.** About 75 requests at a documented size limit, and as many just past it, ended no node of 4 GiB. Nor did 27 large ones with nine clients each. Not tried: the catalog's limit, and the documents of a shard.
 - **Speed changes.** Twelve nodes with heaps of 2 GiB, which enable the warm-up and the deferred work, and 1,700 shards gave no wrong answer through kills, pauses, partitions and drains.
+- **Power loss.** Five controllers lost nothing in 55 power losses of a node. Five runs that began on 0.4.0 lost nothing either. A sixth, which discarded that release's unsynced Raft directories, did not start again, as in [durability-3](bugs/durability-3-directories-not-synced.md).
+- **Mixed releases.** 81 snapshots, 66 restores and undeletes, and about 30 changes of controllers kept every acknowledged write through upgrades, rollbacks and kills.
+  The scripts of rejoin-1 to -3, -5 and -6, archive-2 and -4, late-2 to -4, hidden-2, versions-3 and marker-1 pass with one node or region on 0.4.0.
+- **The runbook for corrupt files.** 30 damaged indices, some restored or written by 0.4.0, ended whole, or as a prefix of their writes after `accept_data_loss`.
