@@ -45,6 +45,7 @@ The [manual](../README.md#manual) describes today's.
 | [yielding-leader](yielding-leader.md) | When a leader that cannot write gives way, and how that is kept from repeating |
 | [frozen-generations](frozen-generations.md) | Failovers and boots that skip unchanged generations, and their encoded entries |
 | [takeover](takeover.md) | What a promotion and the former leader's return cost the data nodes |
+| [takeover-under-load](takeover-under-load.md) | Throttling an overload of searches, and deferring background work during a takeover |
 | [short-boot-wait](short-boot-wait.md) | Ending the wait after a boot once no member knows of a rival |
 | [reads-without-controllers](reads-without-controllers.md) | Which reads a node without the catalog lease answers, and when it refuses the others |
 | [forgetful-clusters](forgetful-clusters.md) | Leadership when a whole cluster can be restored |

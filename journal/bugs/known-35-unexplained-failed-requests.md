@@ -12,6 +12,6 @@ Status: fixed
 
 | Failure | Finding |
 |---|---|
-| 30 bulks had items with 503 at three times the capacity | A refusal that follows an attempt without an answer is [a 503 by design](../overload.md#choices), because that attempt may be stored. That run kept no logs, so why the first attempts got no answer stays unknown |
+| 30 bulks had items with 503 at three times the capacity | A refusal that follows an attempt without an answer is [a 503 by design](../overload.md#choices), because that attempt may be stored. It repeated for 0.15% of the items in [another run](known-34-overload-with-zgc-causes-elections.md), whose bulks took up to 33 s. By reading, a write that has waited for half of its timeout of 60 s is asked for again, and that can meet a full queue |
 | A node counted as down during the final sealing | No logs were kept. The node had one core and G1, and a pause of over 2 s counts as a failure by design. Not reproduced |
 | A Raft leader's hung disk failed 212 searches | The JVMs were cold and saturated, and the new leader took 2.2 s after 3 s without commits. A node answers 503 after 4 s without its controllers, so the refusals were correct |

@@ -88,7 +88,7 @@ public final class Node implements Closeable {
     monitor = new MonitorRegistry(config.clusterName(), config.nodeName());
     budgets.registerMetrics(monitor);
     executors = addComponent(new NodeExecutors(monitor));
-    executors.startPriorities(budgets);
+    executors.startPriorities(config.nodeName(), budgets);
     BlockCache.configureCache(
         budgets.blockCacheBytes, executors.createCachedPool("block-prefetch"));
   }

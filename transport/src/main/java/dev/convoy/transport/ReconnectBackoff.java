@@ -16,6 +16,12 @@ import java.util.concurrent.TimeUnit;
  */
 final class ReconnectBackoff {
   static final Duration MIN_DELAY = Duration.ofMillis(50);
+
+  /**
+   * Followers probe ten times a second, and so many attempts would slow a starved node's takeover.
+   */
+  private static final Duration MIN_FOLLOWING_DELAY = Duration.ofMillis(400);
+
   static final Duration MAX_DELAY = Duration.ofMillis(3200);
 
   /** The backoff of the connections to one address. */
@@ -55,7 +61,10 @@ final class ReconnectBackoff {
   /** Completes when {@code key} may connect again, which is never before {@link #MIN_DELAY}. */
   CompletableFuture<?> waitUntilDue(ConnectionKey key) {
     PeerState state = statesByAddress.get(key.address());
-    CompletableFuture<?> minimum = startTimer(MIN_DELAY.toNanos());
+    CompletableFuture<?> minimum =
+        startTimer(
+            (key.purpose() == Action.Purpose.FOLLOWING ? MIN_FOLLOWING_DELAY : MIN_DELAY)
+                .toNanos());
     if (state == null) {
       return minimum;
     }

@@ -17,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,12 +57,13 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
   private static final int DISK_WAIT_FIELD = 5;
 
   private final long systemCall;
-  private final BitSet cores = readAllowedCores();
   private final MethodHandle invoker;
   private final int niceOffset;
+  private final Map<Integer, Long> idleCentisecondsByCore = new HashMap<>();
+  private long idleCentiseconds;
 
   @SuppressWarnings("restricted")
-  private LinuxScheduler(long systemCall) throws IOException {
+  private LinuxScheduler(long systemCall) {
     this.systemCall = systemCall;
     Linker linker = Linker.nativeLinker();
     invoker =
@@ -106,17 +108,21 @@ final class LinuxScheduler implements ThreadPriorities.Scheduler {
 
   @Override
   public long readIdleNanos() throws IOException {
-    long centiseconds = 0;
+    // The affinity and the cpuset of a running process can change.
+    BitSet cores = readAllowedCores();
     for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
       if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
         String[] fields = line.split(" ", -1);
-        if (cores.get(Integer.parseInt(fields[0].substring("cpu".length())))) {
-          centiseconds +=
-              Long.parseLong(fields[IDLE_FIELD]) + Long.parseLong(fields[DISK_WAIT_FIELD]);
+        int core = Integer.parseInt(fields[0].substring("cpu".length()));
+        long centiseconds =
+            Long.parseLong(fields[IDLE_FIELD]) + Long.parseLong(fields[DISK_WAIT_FIELD]);
+        Long previous = idleCentisecondsByCore.put(core, centiseconds);
+        if (cores.get(core)) {
+          idleCentiseconds += centiseconds - Objects.requireNonNullElse(previous, 0L);
         }
       }
     }
-    return TimeUnit.MILLISECONDS.toNanos(10 * centiseconds);
+    return TimeUnit.MILLISECONDS.toNanos(10 * idleCentiseconds);
   }
 
   @Override

@@ -60,7 +60,9 @@ final class ThreadPriorities {
   /** ZGC's director polls every 10 ms, although allocations wake it too. */
   private static final Duration DIRECTOR_TIMER_SLACK = Duration.ofMillis(90);
 
-  // Linux keeps 15 characters of a name.
+  /** Linux keeps no more of a thread's name. */
+  private static final int MAX_NAME_LENGTH = 15;
+
   private static final Pattern URGENT_NAMES =
       Pattern.compile("http|transport-searc|shard-worker|id-check|request-worker|thread-priority");
 
@@ -70,6 +72,14 @@ final class ThreadPriorities {
    */
   private static final Pattern CRITICAL_NAMES =
       Pattern.compile("transport|replication|wal-write|write-worker");
+
+  /** Leases, elections and takeovers wait for these threads, and for those of Ratis. */
+  private static final Pattern CONTROL_NAMES =
+      Pattern.compile("controller-|lease-renewal|raft-handler|catalog-decoder|metadata-(?!snapsh)");
+
+  /** Ratis's threads have the node's name and one of these. */
+  private static final List<String> RAFT_NAME_SUFFIXES =
+      List.of("@group-", "-server-thread", "-client-thread");
 
   private static final Pattern COLLECTOR_NAMES = Pattern.compile("ZWorker|ZDriver");
   private static final Pattern SECONDARY_NAMES =
@@ -86,6 +96,7 @@ final class ThreadPriorities {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
 
   private final Scheduler scheduler;
+  private final List<String> raftNamePrefixes;
   private final DoubleSupplier heapUsage;
   private final Set<Integer> collectorThreadIds = new HashSet<>();
   private Priority collectorPriority = Priority.NORMAL;
@@ -152,13 +163,19 @@ final class ThreadPriorities {
   }
 
   /** {@code heapUsage} returns the used part of the heap. */
-  ThreadPriorities(Scheduler scheduler, DoubleSupplier heapUsage) {
+  ThreadPriorities(String nodeName, Scheduler scheduler, DoubleSupplier heapUsage) {
+    raftNamePrefixes =
+        RAFT_NAME_SUFFIXES.stream()
+            .map(nodeName::concat)
+            .map(name -> name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH)))
+            .toList();
     this.heapUsage = heapUsage;
     this.scheduler = scheduler;
   }
 
   /** Has no effect unless the process may raise a thread's priority again. */
   static void start(
+      String nodeName,
       HeapBudgets budgets,
       NodeExecutors executors,
       MonitorRegistry monitor,
@@ -184,6 +201,7 @@ final class ThreadPriorities {
             Runtime runtime = Runtime.getRuntime();
             var priorities =
                 new ThreadPriorities(
+                    nodeName,
                     scheduler,
                     () ->
                         (double) (runtime.totalMemory() - runtime.freeMemory())
@@ -333,7 +351,10 @@ final class ThreadPriorities {
     String name = scheduler.readThreadName(threadId);
     Priority priority = Priority.NORMAL;
     backgroundThreads.remove(threadId);
-    if (BACKGROUND_NAMES.matcher(name).lookingAt()) {
+    if (CONTROL_NAMES.matcher(name).lookingAt()
+        || raftNamePrefixes.stream().anyMatch(name::startsWith)) {
+      priority = Priority.CRITICAL;
+    } else if (BACKGROUND_NAMES.matcher(name).lookingAt()) {
       backgroundThreads.put(threadId, new BackgroundThread(name, scheduler.readCpuNanos(threadId)));
       priority = getBackgroundPriority(name);
     } else if (COLLECTOR_NAMES.matcher(name).lookingAt()) {

@@ -167,7 +167,8 @@ final class CopyCompaction {
     return (step instanceof CompactionStep.LogReset
             || step instanceof CompactionStep.Compact
             || step instanceof CompactionStep.Install)
-        && context.takeoverGrace.defersWork(System.nanoTime())
+        && (context.takeoverGrace.defersWork(System.nanoTime())
+            || context.pendingTakeover.defersWork(System.nanoTime()))
         && !getIndexInfo().getStream().isEmpty();
   }
 

@@ -8,12 +8,14 @@ import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.engine.segment.encoding.PagePool;
 import dev.convoy.index.engine.segment.encoding.VerifiedCache;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.server.copy.DiskSpace;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.monitor.WriteStageTimers;
 import dev.convoy.server.packing.FramePacking;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.runtime.PendingTakeover;
 import dev.convoy.server.runtime.TakeoverGrace;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.transport.Transport;
@@ -21,10 +23,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The services that the copies of one node share. It has no mutable state of its own. */
 final class ShardContext {
+  private static final int MAX_ROUTINE_UPLOADS = 32;
+
   final String nodeName;
   final DataDirectory directory;
   final Transport transport;
@@ -46,6 +51,13 @@ final class ShardContext {
   final TermDirectory terms;
   final WriteStageTimers writeStages;
   final TakeoverGrace takeoverGrace;
+  final PendingTakeover pendingTakeover;
+
+  /**
+   * Uploads that are due wait in their copies and not in the store, so that they can be deferred.
+   */
+  final Semaphore routineUploadPermits = new Semaphore(MAX_ROUTINE_UPLOADS);
+
   final CopyRegistry copies = new CopyRegistry();
   final CopyLeftovers leftovers = new CopyLeftovers(this);
   final DeletedShardErasure deletedShards = new DeletedShardErasure(this);
@@ -75,6 +87,11 @@ final class ShardContext {
       NodeExecutors executors)
       throws IOException {
     this.nodeName = nodeName;
+    this.pendingTakeover =
+        new PendingTakeover(
+            () -> metadata.getState().cluster(),
+            () -> budgets.isProductionSize() ? metadata.getCatalogFreshAtNanos() : CopyStatus.NEVER,
+            System.nanoTime());
     this.takeoverGrace =
         new TakeoverGrace(
             () ->

@@ -42,6 +42,7 @@ public final class PreparingSender implements PrimarySender, Closeable {
     warmUp =
         new PrimaryWarmUp(
             getState,
+            shards::isTakeoverPending,
             task -> {
               var _ =
                   warmUpThread.schedule(

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ final class PrimaryWarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryWarmUp.class);
 
   private final Supplier<ClusterState> getState;
+  private final BooleanSupplier isDeferred;
   private final Executor delayedExecutor;
   private volatile boolean isFinished;
 
@@ -64,9 +66,14 @@ final class PrimaryWarmUp {
 
   private record ScratchShard(IndexInfo index, ShardEngine engine, ShardWriter writer) {}
 
-  /** {@code delayedExecutor} runs one task at a time, {@link #SAMPLE_DURATION} late. */
-  PrimaryWarmUp(Supplier<ClusterState> getState, Executor delayedExecutor) {
+  /**
+   * {@code delayedExecutor} runs one task at a time, {@link #SAMPLE_DURATION} late. A replay ends
+   * early once {@code isDeferred}, and a later sample makes up for it.
+   */
+  PrimaryWarmUp(
+      Supplier<ClusterState> getState, BooleanSupplier isDeferred, Executor delayedExecutor) {
     this.getState = getState;
+    this.isDeferred = isDeferred;
     this.delayedExecutor = delayedExecutor;
   }
 
@@ -123,7 +130,7 @@ final class PrimaryWarmUp {
   private void replaySample() {
     List<byte[]> sample = takeSample();
     try {
-      for (int pass = 0; pass < MAX_PASSES_PER_SAMPLE && !isFinished; pass += PASSES_PER_SHARD) {
+      for (int pass = 0; pass < MAX_PASSES_PER_SAMPLE && mayReplay(); pass += PASSES_PER_SHARD) {
         replayInNewShards(sample);
       }
     } catch (IOException | RuntimeException failure) {
@@ -132,12 +139,16 @@ final class PrimaryWarmUp {
     }
   }
 
+  private boolean mayReplay() {
+    return !isFinished && !isDeferred.getAsBoolean();
+  }
+
   /** Streams with the same mapping share a shard, so that it sees varied values. */
   private void replayInNewShards(List<byte[]> sample) throws IOException {
     Map<String, ScratchShard> shardsByMapping = new HashMap<>();
     var packer = new RecordPacker();
     try {
-      for (int pass = 0; pass < PASSES_PER_SHARD && !isFinished; pass++) {
+      for (int pass = 0; pass < PASSES_PER_SHARD && mayReplay(); pass++) {
         for (byte[] request : sample) {
           for (ShardWrite write : ShardWriteCodec.decodeRequest(request)) {
             IndexInfo index = getState.get().findIndex(write.shardId().indexUuid());

@@ -29,7 +29,7 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
           Map.of(FLUSHER, "shard-flush-0", 2, "replication", 3, "search-41", 4, "search-timer-0"));
   private double heapUsage;
   private final Map<Integer, Priority> assigned = new HashMap<>();
-  private final ThreadPriorities priorities = new ThreadPriorities(this, () -> heapUsage);
+  private final ThreadPriorities priorities = new ThreadPriorities("east-1", this, () -> heapUsage);
   private final Set<Integer> relaxedThreadIds = new HashSet<>();
   private long nowNanos;
   private long idleNanos;
@@ -70,6 +70,33 @@ class ThreadPrioritiesTest implements ThreadPriorities.Scheduler {
 
     assertThat(assigned)
         .containsAllEntriesOf(Map.of(5, Priority.CRITICAL, 6, Priority.URGENT, 7, Priority.NORMAL));
+  }
+
+  @Test
+  void controllerAndRaftRankWithTheWritePath() {
+    names.putAll(
+        Map.of(
+            5,
+            "controller-lead",
+            6,
+            "east-1@group-87",
+            7,
+            "east-1-server-t",
+            8,
+            "metadata-snapsh"));
+    runIntervals(RANKING_PERIOD_INTERVALS, 1, 0);
+
+    assertThat(assigned)
+        .containsAllEntriesOf(
+            Map.of(
+                5,
+                Priority.CRITICAL,
+                6,
+                Priority.CRITICAL,
+                7,
+                Priority.CRITICAL,
+                8,
+                Priority.NORMAL));
   }
 
   @Test

@@ -32,7 +32,8 @@ class PrimaryWarmUpTest {
                       .setMappingJson(MAPPING))
               .build());
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final PrimaryWarmUp warmUp = new PrimaryWarmUp(() -> state, tasks::add);
+  private boolean isDeferred;
+  private final PrimaryWarmUp warmUp = new PrimaryWarmUp(() -> state, () -> isDeferred, tasks::add);
 
   @Test
   void sampleIsReplayedABoundedNumberOfTimes() {
@@ -52,6 +53,18 @@ class PrimaryWarmUpTest {
 
     assertThat(warmUp.getLoggedItemCount()).isEqualTo(PrimaryWarmUp.TOTAL_ITEM_COUNT);
     assertThat(tasks).isEmpty();
+  }
+
+  @Test
+  void deferredWarmUpContinuesWithALaterSample() {
+    isDeferred = true;
+    offerEvents(10);
+    runTasks();
+    isDeferred = false;
+    offerEvents(5);
+    runTasks();
+
+    assertThat(warmUp.getLoggedItemCount()).isEqualTo(5 * PrimaryWarmUp.MAX_PASSES_PER_SAMPLE);
   }
 
   @Test

@@ -39,7 +39,8 @@ class ReplicatedEventSamplerTest {
           .setShardCount(1)
           .setMappingJson("{\"properties\":{\"@timestamp\":{\"type\":\"date\"}}}");
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final PrimaryWarmUp warmUp = new PrimaryWarmUp(this::createState, tasks::add);
+  private final PrimaryWarmUp warmUp =
+      new PrimaryWarmUp(this::createState, () -> false, tasks::add);
   private ShardEngine engine;
 
   @BeforeEach

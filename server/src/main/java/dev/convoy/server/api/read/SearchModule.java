@@ -64,7 +64,7 @@ public final class SearchModule implements Closeable {
       ShardService shards,
       HeapBudgets budgets,
       NodeExecutors executors) {
-    executor = new ReadExecutor(budgets, executors);
+    executor = new ReadExecutor(budgets, executors, shards::isTakeoverPending);
     slowStart = new SlowStart(executors);
     prefetcher = new ShardPrefetcher(shards, executors);
     pins = new PinnedSnapshots(budgets.searchContexts);

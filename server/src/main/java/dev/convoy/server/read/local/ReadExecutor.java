@@ -7,6 +7,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.server.runtime.CoarseTimer;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.runtime.ThreadTimes;
 import io.netty.util.Timeout;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,11 @@ public final class ReadExecutor implements Executor, AutoCloseable {
   /** Limits a pause to 5 seconds. */
   private static final long MAX_PENALIZED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Clients that retry at once would otherwise spend the time that the throttle saves. */
+  private static final Duration THROTTLED_REFUSAL_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration TAKEOVER_REFUSAL_DELAY = Duration.ofSeconds(5);
+
   private final ThreadLocal<InlineCredit> inlineCredit = ThreadLocal.withInitial(InlineCredit::new);
   private final CoarseTimer coarseTimer =
       new CoarseTimer(
@@ -53,11 +59,13 @@ public final class ReadExecutor implements Executor, AutoCloseable {
   private final ForkJoinPool pool;
 
   private final SearchScheduler scheduler;
+  private final Executor refusalDelayer;
   private final SearchResources resources;
   private final HeapBudgets budgets;
   private final ReadMetrics metrics = new ReadMetrics();
 
-  public ReadExecutor(HeapBudgets budgets, NodeExecutors executors) {
+  public ReadExecutor(
+      HeapBudgets budgets, NodeExecutors executors, BooleanSupplier isTakeoverPending) {
     this.budgets = budgets;
     pool = executors.createForkJoinPool("search", SearchScheduler.THREADS_PER_CORE);
     ScheduledExecutorService timer = executors.createScheduler("search-quantum");
@@ -65,17 +73,18 @@ public final class ReadExecutor implements Executor, AutoCloseable {
         new SearchScheduler(
             NodeExecutors.CORE_COUNT,
             this::startThread,
-            task -> {
-              var _ =
-                  timer.schedule(
-                      () -> {
-                        task.run();
-                        onQuantum(executors);
-                      },
-                      SearchScheduler.FIRST_QUANTUM_NANOS,
-                      TimeUnit.NANOSECONDS);
-            },
-            System::nanoTime);
+            task -> scheduleQuantum(timer, task, executors),
+            System::nanoTime,
+            ThreadTimes::readCurrentThread,
+            isTakeoverPending);
+    refusalDelayer =
+        task ->
+            executors
+                .getDelayedExecutor(
+                    isTakeoverPending.getAsBoolean()
+                        ? TAKEOVER_REFUSAL_DELAY
+                        : THROTTLED_REFUSAL_DELAY)
+                .execute(task);
     executors.registerQueue("search-levels", scheduler::countWaitingTasks);
     resources =
         new SearchResources(
@@ -90,10 +99,20 @@ public final class ReadExecutor implements Executor, AutoCloseable {
             scheduler::checkPreemption);
   }
 
-  private void onQuantum(NodeExecutors executors) {
-    if (scheduler.hasWaitingTask()) {
-      executors.onSearchWait();
-    }
+  private void scheduleQuantum(
+      ScheduledExecutorService timer, Runnable task, NodeExecutors executors) {
+    var _ =
+        timer.schedule(
+            () -> {
+              task.run();
+              if (scheduler.hasWaitingTask() && !scheduler.isThrottled()) {
+                executors.onSearchWait();
+              }
+            },
+            scheduler.isThrottled()
+                ? SearchThrottle.TIMER_NANOS
+                : SearchScheduler.FIRST_QUANTUM_NANOS,
+            TimeUnit.NANOSECONDS);
   }
 
   /** Two token buckets of an I/O thread, each as the time at which it is no longer empty. */
@@ -102,7 +121,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     long stalledUntilNanos = busyUntilNanos;
   }
 
-  /** Starts a read on a search thread, or throws a 429 if too many are in progress. */
+  /** Starts a read on a search thread, or fails with 429 if too many are in progress. */
   public <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read) {
     return admit(read, scheduler);
   }
@@ -122,6 +141,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     // An I/O thread has a higher priority, and would take the cores from the reads that wait.
     if (requestBytes > MAX_INLINE_REQUEST_BYTES
         || scheduler.hasWaitingTask()
+        || scheduler.isThrottled()
         || startNanos - credit.busyUntilNanos < 0
         || startNanos - credit.stalledUntilNanos < 0) {
       return admit(read);
@@ -147,7 +167,7 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     return scheduler.hasBacklog(MIN_BACKLOG_TASKS, BACKLOG_DELAY_NANOS);
   }
 
-  /** Returns whether new reads are refused because too many wait for a thread. */
+  /** Returns whether the caller must refuse a new read because too many wait for a thread. */
   public boolean isOverloaded() {
     return scheduler.isOverloaded();
   }
@@ -226,15 +246,18 @@ public final class ReadExecutor implements Executor, AutoCloseable {
     if (pool.isShutdown()) {
       throw createStoppingError();
     }
-    if (isOverloaded()) {
-      throw SearchScheduler.createOverloadError();
+    boolean isRefused = isOverloaded();
+    if (isRefused && !scheduler.isThrottled()) {
+      throw createOverloadError();
     }
     if (!permits.tryAcquire()) {
       throw ConvoyException.overloaded(
           "this node already has [" + MAX_ACTIVE_READS + "] reads in progress");
     }
-    return CompletableFuture.completedFuture(read)
-        .thenComposeAsync(Supplier::get, executor)
+    Supplier<CompletableFuture<T>> step =
+        isRefused ? () -> CompletableFuture.failedFuture(createOverloadError()) : read;
+    return CompletableFuture.completedFuture(step)
+        .thenComposeAsync(Supplier::get, isRefused ? refusalDelayer : executor)
         .whenComplete((_, _) -> permits.release());
   }
 

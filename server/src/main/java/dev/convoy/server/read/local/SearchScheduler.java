@@ -1,6 +1,9 @@
 package dev.convoy.server.read.local;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ConvoyException;
+import dev.convoy.server.runtime.ThreadTimes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -25,6 +28,8 @@ import org.slf4j.LoggerFactory;
  * tasks than that, a task that has run for the level's quantum moves down and keeps its thread. If
  * the lower level is full, the task is preempted: it releases its thread and heap, and later starts
  * again from that level's queue. Without contention no task moves or repeats any work.
+ *
+ * <p>Under a lasting overload, a {@link SearchThrottle} shrinks the levels and the queues.
  */
 final class SearchScheduler implements Executor {
   static final long FIRST_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -41,6 +46,9 @@ final class SearchScheduler implements Executor {
 
   /** A shorter queue was delayed by a pause, and refuses nothing. */
   static final int MIN_REFUSAL_TASKS = 64;
+
+  /** So few threads would reach the end of a longer queue only after its tasks' deadlines. */
+  private static final int MIN_THROTTLED_REFUSAL_TASKS = 4;
 
   /**
    * A queue may delay its tasks by this much until it has not emptied for {@link #MAX_BURST_NANOS},
@@ -61,7 +69,7 @@ final class SearchScheduler implements Executor {
 
   private static final ThreadLocal<@Nullable Task> CURRENT_TASK = new ThreadLocal<>();
 
-  private final int levelCapacity;
+  private final SearchThrottle throttle;
   private final Executor threads;
   private final Executor timer;
   private final LongSupplier clock;
@@ -96,6 +104,10 @@ final class SearchScheduler implements Executor {
   private static final class Task {
     final Runnable work;
     final BooleanSupplier isExpired;
+
+    /** The outcome of a preempted task, or null. */
+    final @Nullable CompletableFuture<?> result;
+
     volatile int level;
     volatile boolean overfillsLevel;
     long queuedNanos;
@@ -107,8 +119,14 @@ final class SearchScheduler implements Executor {
     // Confined to the task's thread.
     boolean isPreemptible;
     int overfullCheckCount;
+    long runningSinceNanos;
 
-    Task(Runnable work, BooleanSupplier isExpired, int level) {
+    Task(
+        Runnable work,
+        BooleanSupplier isExpired,
+        @Nullable CompletableFuture<?> result,
+        int level) {
+      this.result = result;
       this.work = work;
       this.isExpired = isExpired;
       this.level = level;
@@ -125,10 +143,24 @@ final class SearchScheduler implements Executor {
    * Creates a scheduler without tasks.
    *
    * @param threads runs {@link #THREADS_PER_CORE} times {@code levelCapacity} tasks at once
-   * @param timer runs a task after {@link #FIRST_QUANTUM_NANOS}
+   * @param timer runs a task after {@link #FIRST_QUANTUM_NANOS}, or {@link
+   *     SearchThrottle#TIMER_NANOS} if throttled
+   * @param threadTimes describes the calling thread
    */
-  SearchScheduler(int levelCapacity, Executor threads, Executor timer, LongSupplier clock) {
-    this.levelCapacity = levelCapacity;
+  SearchScheduler(
+      int levelCapacity,
+      Executor threads,
+      Executor timer,
+      LongSupplier clock,
+      Supplier<ThreadTimes> threadTimes,
+      BooleanSupplier isTakeoverPending) {
+    throttle =
+        new SearchThrottle(
+            levelCapacity,
+            THREADS_PER_CORE * levelCapacity,
+            threadTimes,
+            isTakeoverPending,
+            clock.getAsLong());
     this.threads = threads;
     this.timer = timer;
     this.clock = clock;
@@ -137,7 +169,7 @@ final class SearchScheduler implements Executor {
 
   @Override
   public void execute(Runnable work) {
-    submitTask(new Task(work, () -> false, 0));
+    submitTask(new Task(work, () -> false, null, 0));
   }
 
   boolean isSchedulerThread() {
@@ -167,7 +199,7 @@ final class SearchScheduler implements Executor {
     }
   }
 
-  /** A task waits only while at least {@code levelCapacity} run. */
+  /** Unless {@link #isThrottled}, a task waits only while at least {@code levelCapacity} run. */
   int countRunningTasks() {
     return runningCount.get();
   }
@@ -195,10 +227,17 @@ final class SearchScheduler implements Executor {
     return newTaskCount > 0;
   }
 
-  /** Returns whether new reads must be refused because too many wait for a thread. */
+  boolean isThrottled() {
+    return throttle.isActive();
+  }
+
+  /**
+   * Returns whether the caller must refuse a new read because too many wait for a thread. A true
+   * result counts as a refusal.
+   */
   boolean isOverloaded() {
-    return newTaskCount >= MIN_REFUSAL_TASKS
-        && exceedsDelayLimit(oldestNewTaskNanos, newTasksSinceNanos, FIRST_LEVEL_DELAY_NANOS);
+    return refusesTask(
+        newTaskCount, oldestNewTaskNanos, newTasksSinceNanos, FIRST_LEVEL_DELAY_NANOS);
   }
 
   /** See {@link ShedRatio}. */
@@ -207,7 +246,11 @@ final class SearchScheduler implements Executor {
   }
 
   synchronized int countWaitingTasks() {
-    return levels.stream().mapToInt(level -> level.waiting.size()).sum();
+    int count = 0;
+    for (Level level : levels) {
+      count += level.waiting.size();
+    }
+    return count;
   }
 
   private <T> void runAttempt(
@@ -223,7 +266,8 @@ final class SearchScheduler implements Executor {
       if (task.level == 1 && isSecondLevelFull()) {
         result.completeExceptionally(createOverloadError());
       } else {
-        submitTask(new Task(() -> runAttempt(work, isExpired, result), isExpired, task.level));
+        submitTask(
+            new Task(() -> runAttempt(work, isExpired, result), isExpired, result, task.level));
       }
     } catch (Throwable failure) {
       result.completeExceptionally(failure);
@@ -236,19 +280,33 @@ final class SearchScheduler implements Executor {
 
   private synchronized boolean isSecondLevelFull() {
     Queue<Task> waiting = levels.get(1).waiting;
-    return waiting.size() >= MIN_REFUSAL_TASKS
-        && exceedsDelayLimit(
-            waiting.element().queuedNanos, secondLevelSinceNanos, SECOND_LEVEL_DELAY_NANOS);
+    return !waiting.isEmpty()
+        && refusesTask(
+            waiting.size(),
+            waiting.element().queuedNanos,
+            secondLevelSinceNanos,
+            SECOND_LEVEL_DELAY_NANOS);
   }
 
   /** The oldest task of a queue arrived at {@code oldestNanos}, and it was last empty earlier. */
-  private boolean exceedsDelayLimit(long oldestNanos, long emptyNanos, long minLimitNanos) {
+  private boolean refusesTask(
+      int waitingCount, long oldestNanos, long emptyNanos, long minLimitNanos) {
+    boolean isThrottled = isThrottled();
+    if (waitingCount < (isThrottled ? MIN_THROTTLED_REFUSAL_TASKS : MIN_REFUSAL_TASKS)) {
+      return false;
+    }
     long nowNanos = clock.getAsLong();
     long overloadNanos = Math.max(0, nowNanos - emptyNanos - MAX_BURST_NANOS);
     double limitNanos =
-        (double) MAX_BURST_DELAY_NANOS
-            * Math.pow(0.5, (double) overloadNanos / DELAY_HALF_LIFE_NANOS);
-    return nowNanos - oldestNanos > Math.max(minLimitNanos, (long) limitNanos);
+        isThrottled
+            ? 0
+            : (double) MAX_BURST_DELAY_NANOS
+                * Math.pow(0.5, (double) overloadNanos / DELAY_HALF_LIFE_NANOS);
+    boolean isRefused = nowNanos - oldestNanos > Math.max(minLimitNanos, (long) limitNanos);
+    if (isRefused) {
+      throttle.recordRefusal();
+    }
+    return isRefused;
   }
 
   private static <T> T callPreemptibly(Task task, Supplier<T> work) {
@@ -279,6 +337,8 @@ final class SearchScheduler implements Executor {
         () -> {
           for (Task task = firstTask; task != null; task = finishTask(task)) {
             CURRENT_TASK.set(task);
+            task.runningSinceNanos = clock.getAsLong();
+            throttle.sampleThread(task.runningSinceNanos);
             try {
               task.work.run();
             } catch (Throwable failure) {
@@ -291,11 +351,14 @@ final class SearchScheduler implements Executor {
 
   /** Returns the next task for the calling thread, or null. */
   private @Nullable Task finishTask(Task task) {
+    throttle.sampleThread(clock.getAsLong());
     List<Task> started;
     synchronized (this) {
       levels.get(task.level).running.remove(task);
       runningCount.decrementAndGet();
-      finishedTaskNanos += clock.getAsLong() - task.startNanos;
+      long nowNanos = clock.getAsLong();
+      finishedTaskNanos += nowNanos - task.startNanos;
+      throttle.recordFinishedTask(nowNanos - task.runningSinceNanos, nowNanos);
       started = rebalanceLevels();
     }
     Task next = started.isEmpty() ? null : started.removeLast();
@@ -305,9 +368,13 @@ final class SearchScheduler implements Executor {
 
   private void onTimer() {
     List<Task> started;
+    List<Task> refused = new ArrayList<>();
     synchronized (this) {
       isTimerSet = false;
       for (Level level : levels.subList(1, levels.size())) {
+        while (isThrottled() && level.waiting.size() > MIN_THROTTLED_REFUSAL_TASKS) {
+          refused.add(level.waiting.remove());
+        }
         for (Iterator<Task> tasks = level.waiting.iterator(); tasks.hasNext(); ) {
           Task task = tasks.next();
           if (task.isExpired.getAsBoolean()) {
@@ -321,16 +388,22 @@ final class SearchScheduler implements Executor {
       started = rebalanceLevels();
     }
     started.forEach(this::startThread);
+    refused.forEach(
+        task -> requireNonNull(task.result).completeExceptionally(createOverloadError()));
   }
 
   /** Returns the tasks that the caller must now run. Called under the lock. */
   private List<Task> rebalanceLevels() {
     long nowNanos = clock.getAsLong();
     List<Task> started = new ArrayList<>(1);
-    levels.forEach(level -> demoteTasks(level, nowNanos));
+    throttle.updateLimit(countWaitingTasks(), nowNanos);
+    int maxRunningCount = throttle.getMaxRunningCount(nowNanos);
+    int levelCapacity = Math.max(1, Math.ceilDiv(maxRunningCount, THREADS_PER_CORE));
+    levels.forEach(level -> demoteTasks(level, levelCapacity, nowNanos));
     // Each demotion frees a slot of the first level, which would otherwise take every free thread.
-    for (Level level : levels.reversed()) {
-      startWaitingTasks(level, nowNanos, started);
+    // Without a thread for each level, the long tasks would take them all instead.
+    for (Level level : maxRunningCount < levels.size() ? levels : levels.reversed()) {
+      startWaitingTasks(level, levelCapacity, maxRunningCount, nowNanos, started);
       for (int index = 0; index < level.running.size(); index++) {
         Task task = level.running.get(index);
         if (task.overfillsLevel != (index >= levelCapacity)) {
@@ -354,14 +427,15 @@ final class SearchScheduler implements Executor {
     return started;
   }
 
-  private void startWaitingTasks(Level level, long nowNanos, List<Task> started) {
+  private void startWaitingTasks(
+      Level level, int levelCapacity, int maxRunningCount, long nowNanos, List<Task> started) {
     int index = 0;
     while (index < level.running.size() && !level.running.get(index).hasPassedQueue) {
       index++;
     }
     while (!level.waiting.isEmpty()
         && index < levelCapacity
-        && runningCount.get() < THREADS_PER_CORE * levelCapacity) {
+        && runningCount.get() < maxRunningCount) {
       Task task = level.waiting.remove();
       task.startNanos = nowNanos;
       level.running.add(index++, task);
@@ -373,7 +447,7 @@ final class SearchScheduler implements Executor {
     }
   }
 
-  private void demoteTasks(Level level, long nowNanos) {
+  private void demoteTasks(Level level, int levelCapacity, long nowNanos) {
     int index = 0;
     while (index < level.running.size()
         && level.running.size() + level.waiting.size() > levelCapacity) {

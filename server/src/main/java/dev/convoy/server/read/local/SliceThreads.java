@@ -90,7 +90,9 @@ final class SliceThreads implements IdleCores {
   private int countIdleCores() {
     // A search on an I/O thread is no task of the scheduler.
     int searchCount = Math.max(1, scheduler.countRunningTasks());
-    return searchCount >= coreCount ? 0 : getSample().freeCoreCount - searchCount;
+    return searchCount >= coreCount || scheduler.isThrottled()
+        ? 0
+        : getSample().freeCoreCount - searchCount;
   }
 
   private Sample getSample() {

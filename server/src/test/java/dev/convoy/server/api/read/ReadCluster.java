@@ -352,6 +352,7 @@ public final class ReadCluster implements AutoCloseable {
                     Copy copy = copies.get(name + arguments[0]);
                     yield copy == null ? null : createStub(LocalCopy.class, copy::answerCall);
                   }
+                  case "isTakeoverPending" -> false;
                   case "getTermDirectory" -> termDirectories.get(name);
                   case "waitUntilStateIsProcessed" ->
                       CompletableFuture.runAsync(stateProcessing, Runnable::run);

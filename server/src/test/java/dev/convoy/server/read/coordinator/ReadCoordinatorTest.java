@@ -531,7 +531,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   @Test
   void executorRefusesReadsBeyondItsLimit() {
     try (var executor =
-        new ReadExecutor(TestRuntime.createBudgets(), TestRuntime.createExecutors())) {
+        new ReadExecutor(TestRuntime.createBudgets(), TestRuntime.createExecutors(), () -> false)) {
       var pending = new CompletableFuture<String>();
       List<CompletableFuture<String>> admitted =
           Stream.generate(() -> executor.admit(() -> pending))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
+import dev.convoy.server.runtime.ThreadTimes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +33,9 @@ class SearchSchedulerTest {
           1,
           Thread::startVirtualThread,
           CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS),
-          nowNanos::get);
+          nowNanos::get,
+          () -> ThreadTimes.ZERO,
+          () -> false);
   private final List<LongSearch> searches = new ArrayList<>();
 
   /** Runs until it is told to finish. */
@@ -122,7 +125,9 @@ class SearchSchedulerTest {
   private <T> List<T> runConstantQueue(
       int waitingCount, long taskMillis, int taskCount, Function<SearchScheduler, T> probe) {
     Queue<Runnable> threads = new ArrayDeque<>();
-    var stalled = new SearchScheduler(1, threads::add, _ -> {}, nowNanos::get);
+    var stalled =
+        new SearchScheduler(
+            1, threads::add, _ -> {}, nowNanos::get, () -> ThreadTimes.ZERO, () -> false);
     List<T> results = new ArrayList<>();
     var task =
         new Runnable() {

@@ -2,6 +2,7 @@ package dev.convoy.server.read.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.server.runtime.ThreadTimes;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,13 @@ final class SliceThreadsTest {
   private long nowNanos;
   private long cpuNanos;
   private final SearchScheduler scheduler =
-      new SearchScheduler(CORE_COUNT, searchThreads::add, _ -> {}, () -> nowNanos);
+      new SearchScheduler(
+          CORE_COUNT,
+          searchThreads::add,
+          _ -> {},
+          () -> nowNanos,
+          () -> ThreadTimes.ZERO,
+          () -> false);
   private final SliceThreads slices =
       new SliceThreads(CORE_COUNT, scheduler, sliceThreads::add, () -> cpuNanos, () -> nowNanos);
 
