@@ -149,10 +149,8 @@ class RecordedSchedule(FaultSchedule):
         self.put_group(region)
         wait_until(lambda: send_request(port, "GET", "/sequence/_count")[0] == 200, RECOVERY_TIMEOUT_SECONDS, f"{region} follows")
         recorder.excluded_region = ""
-        self.finish_restore(region)
         if not accepts_loss_first:
-            # Otherwise the lost cluster's retention leases delay erasure until they expire.
-            self.repeat_operator_request(self.wait_for_convergence(), "/_failover/accept_loss")
+            self.repeat_operator_request(recorder.leader, "/_failover/accept_loss")
 
     def list_merge_styles(self, name: str) -> str:
         if self.recorder.feature_level < 4:

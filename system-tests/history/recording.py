@@ -23,7 +23,8 @@ from workloads.sets import SET_TARGETS, SetWorkload
 ALL_FAULTS = ("none", *NODE_FAULTS, *REGION_FAULTS, *GROUP_FAULTS, *DISK_FAULTS)
 SETTINGS = {"index.compaction.seal_delay": "5s", "index.compaction.erasure_delay": "10s"}
 COMPACTION_SETTINGS = {"index.compaction.seal_delay": "2s", "index.compaction.erasure_delay": "6s", "index.retention_lease.period": "8s"}
-FINAL_PARAMETERS = "max_staleness=0&preference=_local&ignore_unavailable=true"
+# The last write is older than this staleness, which saves a round trip to the leader.
+FINAL_PARAMETERS = "max_staleness=2s&preference=_local&ignore_unavailable=true"
 
 
 def list_default_faults(region_count: int, node_count: int) -> list[str]:
@@ -74,18 +75,17 @@ class Recording:
                 self.schedule.has_load = False
             for future in futures:
                 future.result()
+        if len(self.schedule.regions) > 1:
+            # Conflicting mappings leave the reads of `dynamic` incomplete until this call, which gives up no region.
+            self.schedule.repeat_operator_request(self.schedule.wait_for_convergence(), "/_failover/accept_loss?unindexed_values=true")
         self.schedule.add_barrier()
 
     def read_final_state(self) -> None:
         def create_fields() -> Entry:
-            return {"parameters": FINAL_PARAMETERS, "max_staleness_ms": 0, "is_final": True}
+            return {"parameters": FINAL_PARAMETERS, "max_staleness_ms": 2000, "is_final": True}
 
         log_message("reading the final state")
         recorder, node_names = self.recorder, list(self.recorder.ports)
-        if len(self.schedule.regions) > 1:
-            # Conflicting mappings leave the reads of `dynamic` incomplete until this call, which gives up no region.
-            self.schedule.repeat_operator_request(self.schedule.leader, "/_failover/accept_loss?unindexed_values=true")
-            self.schedule.wait_for_convergence()
         with concurrent.futures.ThreadPoolExecutor(12) as executor:
             futures = [executor.submit(self.registers.read_group, group, node, "search", create_fields())
                        for group in self.registers.groups for node in node_names]
