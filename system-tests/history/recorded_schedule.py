@@ -49,7 +49,8 @@ class RecordedSchedule(FaultSchedule):
         recorder.feature_level = send_request(port, "GET", "/_cluster/upgrade")[1].get("feature_level", recorder.feature_level)
         barrier = self.last_barrier = recorder.add_entry("barrier", start=start, end=time.monotonic(), leader=self.leader, epoch=epoch, has_load=self.has_load)
         if last and (self.window or (last["leader"] != self.leader and not is_switchover)):
-            recorder.add_entry("window", **{"start": last["start"], "end": barrier["end"], "leader": last["leader"], "last_takeover": start, **self.window})
+            recorder.add_entry("window", start=last["start"], end=barrier["end"], leader=last["leader"], has_group=len(self.regions) == 3,
+                               **{"last_takeover": start, **self.window})
         if self.rollback:
             recorder.add_entry("rollback", end=barrier["end"], **self.rollback)
         self.window, self.rollback = {}, {}

@@ -10,12 +10,17 @@ from record import Entry, Record, Violation, get_region, is_acknowledged, may_ha
 FIRST_WRITE_INDEX = "member-0"
 
 
+def get_visible_time(record: Record, time: float) -> float:
+    """Without a failover group, a tail can hold an acknowledged change (docs/catalog.md, When a change is acknowledged)."""
+    return max([record.get_visible_time(time), *(window["end"] for window in record.list_windows(time, time) if not window["has_group"])])
+
+
 def list_possible_changes(record: Record, changes: list[Entry], request: Entry) -> list[Entry | None]:
     """Returns those of `changes` that can have been in force during `request`. None stands for the state before all of them."""
-    since = max((change["start"] for change in changes if change["status"] == 200 and record.get_visible_time(change["end"]) < request["start"]),
+    since = max((change["start"] for change in changes if change["status"] == 200 and get_visible_time(record, change["end"]) < request["start"]),
                 default=-math.inf)
     return [None] * (since == -math.inf) + [change for change in changes if may_have_effect(change) and change["start"] <= request["end"]
-                                            and record.get_visible_time(record.get_effect_end(change)) >= since]
+                                            and get_visible_time(record, record.get_effect_end(change)) >= since]
 
 
 def check_alias_writes(record: Record) -> Iterator[Violation]:
