@@ -39,8 +39,8 @@ class Replay:
     def __init__(self, writes: list[Write], unknown_version: int = 0) -> None:
         self.source: Entry | None = None
         self.max_version = -1
-        # The values that need a conflict entry, and those that a delete has removed and so must have none.
-        self.displaced: set[Any] = set()
+        # The values that may need a conflict entry, with their writes, and those that a delete has removed and so must have none.
+        self.displaced: dict[Any, Write] = {}
         self.erased: set[Any] = set()
         self.replaced: set[Any] = set()
         self.writers: dict[Any, Write] = {}
@@ -56,13 +56,12 @@ class Replay:
                 # Its own leader has replaced these values, so they need no entry if they return and lose again.
                 self.replaced |= {value for value, writer in self.writers.items() if writer.entry["side"] == write.entry["side"]}
                 if "source" in write.item and (next_write is None or next_write.entry["side"] != write.entry["side"]):
-                    self.displaced.update(list_leaves(write.item["source"]))
-                    self.writers.update(dict.fromkeys(list_leaves(write.item["source"]), write))
+                    self.displaced.update(dict.fromkeys(list_leaves(write.item["source"]), write))
             else:
                 self.apply_write(write)
             self.max_version = max(self.max_version, write.item.get("version", write.result.get("_version", unknown_version)))
-        self.displaced = {value for value in self.displaced - self.replaced - set(list_leaves(self.source or {}))
-                          if needs_conflict_entry(self.writers[value], writes, refused_writes)}
+        self.conflict_values = {value for value in self.displaced.keys() - self.replaced - set(list_leaves(self.source or {}))
+                                if needs_conflict_entry(self.displaced[value], writes, refused_writes)}
 
     def is_refused(self, write: Write) -> bool:
         version = write.item.get("version")
@@ -76,11 +75,12 @@ class Replay:
         entry, item, result = write
         previous = set(list_leaves(self.source or {}))
         if item["action"] == "delete":
-            self.source, self.erased, self.displaced = None, self.erased | self.displaced | previous, set()
+            self.source, self.erased, self.displaced = None, self.erased | set(self.displaced) | previous, {}
         else:
             self.source = merge_fields(self.source or {}, item["source"]) if item["action"] in ("update", "upsert") else item["source"]
             current = set(list_leaves(self.source))
-            self.displaced |= {value for value in previous - current if self.first_unseen_side <= self.writers[value].entry["side"] < entry["side"]}
+            self.displaced |= {value: self.writers[value] for value in previous - current
+                               if self.first_unseen_side <= self.writers[value].entry["side"] < entry["side"]}
             self.erased -= current
             self.writers.update(dict.fromkeys(list_leaves(item["source"]), write))
         if "version" in item:
@@ -121,8 +121,8 @@ def check_merged_id(key: str, writes: list[Write], merged: Entry) -> Iterator[Vi
     matching, conflict_values = [replay for replay in replays if replay.source == source], {leaf for entry in conflicts for leaf in list_leaves(entry)}
     if not matching:
         yield Violation("merge", f"{key} is {source}, expected {replays[0].source}, {history}")
-    elif all(replay.displaced - conflict_values for replay in matching):
-        yield Violation("conflict_entry", f"{key} lacks an entry with {matching[0].displaced - conflict_values} {history}")
+    elif all(replay.conflict_values - conflict_values for replay in matching):
+        yield Violation("conflict_entry", f"{key} lacks an entry with {matching[0].conflict_values - conflict_values} {history}")
     elif all(replay.erased & conflict_values for replay in matching):
         yield Violation("erasure", f"{key} keeps the deleted {matching[0].erased & conflict_values} {history}")
     if any("version" in write.item for write in writes):

@@ -134,6 +134,9 @@ class IdHistory:
             return None
         shown = {**item, "source": get_values(item)} if "source" in item else item
         description = f"{json.dumps(shown)} -> {json.dumps(result)}{' blind' * is_blind}{' refresh' * entry['has_refresh']}"
+        if result.get("error") in (NO_INDEX, INVALID_NAME) and "_index" in item:
+            # A bulk resolves the names of backing indices before any item runs, so this answer is outside the order of its items.
+            entry = dict(entry)
         return Operation(entry, description, entry["start"], end, model.apply, model.is_refused and not model.is_logged_replay, is_unknown(result))
 
     def create_deletion(self, entry: Entry, windows: list[Entry]) -> Operation:

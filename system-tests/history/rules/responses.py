@@ -13,8 +13,9 @@ def is_status_expected(record: Record, write: Write) -> bool:
     status, error = result["status"], result.get("error")
     if item.get("is_invalid") and status in (200, 201, 400):
         return status == 400
-    if error in (NO_INDEX, INVALID_NAME) and entry.get("is_auto_created") and ("_index" in item or (error, item["action"]) == (NO_INDEX, "delete")):
-        # These writes create no target. The rules of their id check that its document was absent.
+    # These writes create no target. The rules of their id check that its document was absent.
+    if entry.get("is_auto_created") and ((error in (NO_INDEX, INVALID_NAME) and "_index" in item) or (error == NO_INDEX and (
+            item["action"] == "delete" or (item["action"] == "update" and record.list_windows(entry["start"], entry["end"]))))):
         return True
     if error == NO_INDEX:
         return any(deletion["start"] <= entry["end"] and entry["start"] <= record.get_effect_end(deletion)
