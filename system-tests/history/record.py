@@ -109,10 +109,15 @@ class Record:
             staleness_millis = 0
         return read["start"] - staleness_millis / 1000 - CLOCK_TOLERANCE_SECONDS
 
-    def get_visible_time(self, time: float) -> float:
-        """Returns the time from which complete reads must show a write that took effect at `time` (docs/failover.md, Limits)."""
-        return max([time, *(window["end"] for window in self.windows if "unannounced" in window
-                            and window["unannounced"][0] <= time <= window["unannounced"][1])])
+    def get_visible_time(self, time: float, read: Entry | None = None) -> float:
+        """Returns the time from which a complete read must show a write that took effect at `time` (docs/failover.md, Limits)."""
+        return max([time, *(window["end"] for window in self.windows
+                            if self.may_lack_writes(window, read) and window["unannounced"][0] <= time <= window["unannounced"][1])])
+
+    def may_lack_writes(self, window: Entry, read: Entry | None) -> bool:
+        """After accept_loss, only a read that names the excluded member may lack its writes. 0.4.0 names none."""
+        return "unannounced" in window and (window["fault"] != "accept_loss" or read is None or bool(
+            read["freshness"].get("excluded_members") or self.list_overlapping("upgrade", window["start"], window["end"])))
 
     def is_promised(self, write: Entry, read: Entry) -> bool:
         """Returns whether `read` must show the acknowledged items of `write` because of its token or its `refresh`."""

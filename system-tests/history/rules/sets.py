@@ -66,16 +66,16 @@ class Bucket:
                 is_acknowledged(result) and record.is_promised(entry, read) for entry, _, result in self.attempts[serial])
             if not (is_promised or is_complete) or self.is_removable(serial, read):
                 continue
-            if is_promised or record.get_visible_time(self.stored_times[serial]) < horizon:
+            if is_promised or record.get_visible_time(self.stored_times[serial], read) < horizon:
                 missing.append(serial)
-            elif record.get_visible_time(self.deadlines[serial]) < horizon and self.stored_times[serial] < math.inf:
+            elif record.get_visible_time(self.deadlines[serial], read) < horizon and self.stored_times[serial] < math.inf:
                 late.append(serial)
         if missing:
             yield Violation("missing", f"{name} lacks {len(missing)} stored documents, such as {missing[:5]}")
         if late:
             yield Violation("late_write", f"{name} lacks {late[:5]}, whose writes ended before a barrier and which appear later")
         if self.target == "sequence" and is_complete and serials and not any(
-                "unannounced" in window for window in record.list_windows(horizon, read["end"])):
+                record.may_lack_writes(window, read) for window in record.list_windows(horizon, read["end"])):
             if gaps := [serial for serial in self.first_starts if serial < max(serials) and serial not in serials]:
                 yield Violation("gap", f"{name} shows {max(serials)} without {gaps[:5]}")
         if self.deletions and is_complete:
