@@ -194,6 +194,7 @@ The [manual](../README.md#manual) describes today's.
 | [fuzzing](fuzzing.md) | Fuzzing decoders and requests |
 | [manual-procedures-under-load](manual-procedures-under-load.md) | The runbooks under load |
 | [audit](audit.md) | A model's independent check of the promises |
+| [recorded-check](recorded-check.md) | The rules that changed when two checkers of recorded requests became one |
 | [promises](promises.md) | The promises of 0.4.0, and a second independent check of them |
 | [leads-after-0.4.0](leads-after-0.4.0.md) | Untested leads, partial fixes and gaps in the checks |
 | [test-time](test-time.md) | Running all tests from one queue |

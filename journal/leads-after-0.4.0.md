@@ -36,7 +36,9 @@ The earlier leads each have a file in [bugs](bugs), as fixed or as dismissed. A 
 | After three restores of a region and a corrupt list of snapshots, the cluster refused to delete a snapshot of its first restore | Seen |
 | A follower that takes no records keeps its lease while its feed is open, and may block erasure beyond the lease period | Read |
 | Nothing renews a lease if the upstream changes while a follower's backups download. A pin that arrives after its release stays until it expires | Read |
-| A scroll over a stream gets 404 once retention deletes any of its generations | Read |
+| If a follower is rebuilt empty and nobody sends `accept_loss`, its former retention leases block erasure until they expire, although the new cluster has caught up | Seen |
+| The runbook for a rebuilt region does not mention its former key prefix, which keeps deleted documents while `_erasure` is not pending | Seen |
+| A joiner's document that was updated after a put with an external version joins without that version, so a redelivery of the put may replace it | Read |
 | `ForwardedWrite.measurePart` counts neither ids nor `dynamic_templates` | Read |
 | A restore meets the shard limit only after all its copying. At 10,000 snapshots, a policy's retention never runs again | Read |
 | The highlighter's own matching of phrases with a `slop` is outside the search's deadline | Read |
@@ -46,6 +48,7 @@ The earlier leads each have a file in [bugs](bugs), as fixed or as dismissed. A 
 
 ## Gaps in the checks
 
+- No record has API keys, TLS, snapshot repositories, a restore that loses a tail, or ids with both kinds of write through `accept_loss`.
 - The simulator has no restricted follower, which is where core-1 to core-5 were. It runs no leases of commands, and `--names` has no group, keys or lagging nodes.
 - Six fault scripts, but no random seeds, check the rules of retention.
 - No second tester has run Object Lock, or the trigger of tombstone-4. The fixes of sequel-1 and tombstone-4 were only read.
@@ -65,3 +68,4 @@ The earlier leads each have a file in [bugs](bugs), as fixed or as dismissed. A 
 - **Mixed releases.** 81 snapshots, 66 restores and undeletes, and about 30 changes of controllers kept every acknowledged write through upgrades, rollbacks and kills.
   The scripts of rejoin-1 to -3, -5 and -6, archive-2 and -4, late-2 to -4, hidden-2, versions-3 and marker-1 pass with one node or region on 0.4.0.
 - **The runbook for corrupt files.** 30 damaged indices, some restored or written by 0.4.0, ended whole, or as a prefix of their writes after `accept_data_loss`.
+- **Recorded requests.** [Records](recorded-check.md) with joiners, restores of the leader, `accept_loss`, power losses, forced and double failovers, two regions and upgrades from 0.4.0 showed only recorded-1 and recorded-2.
