@@ -4,7 +4,6 @@
 Steps: store one document of 4 MB with 350,000 members. Send it 200 small updates, one every 30 ms, and then one write
 to another index. In the control the updated document is small.
 Expected: that write is answered within MAX_WRITE_SECONDS.
-The bug: the updates run one at a time, and those that wait hold all write workers.
 """
 import threading
 import time

@@ -3,7 +3,6 @@
 
 Steps: send one bulk of 200,000 empty documents, whose URL names an index of 512 control characters. The control has 512 letters.
 Expected: 200 with 400 for each item, 400 or 429.
-The bug: the response repeats the name for each item, with six bytes per character, and the node exits with OutOfMemoryError.
 """
 from _limits import Result, send_for_status
 from _memory import IS_CONTROL, check_survival, run_case

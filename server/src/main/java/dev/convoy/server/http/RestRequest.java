@@ -66,9 +66,10 @@ public record RestRequest(
    */
   public @Nullable String findDefaultTarget() {
     String target = findParameter("target");
-    if (target != null && target.getBytes(StandardCharsets.UTF_8).length > MAX_TARGET_BYTES) {
+    if (target != null && Json.MAPPER.writeValueAsBytes(target).length > MAX_TARGET_BYTES) {
       throw ConvoyException.illegalArgument(
-          "the index name in the path exceeds %d bytes".formatted(MAX_TARGET_BYTES));
+          "the index name in the path exceeds %d bytes as a JSON string"
+              .formatted(MAX_TARGET_BYTES));
     }
     return target;
   }

@@ -15,6 +15,7 @@ import dev.convoy.protocol.write.RetryDetector;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.copy.WriterLock;
 import dev.convoy.server.copy.WriterTask;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ final class HostedCopy implements ShardService.LocalCopy {
   final CopyErasure erasure;
 
   /** Serializes validation. Not the applier's lock, which may be held to index a whole tail. */
-  final ReentrantLock writerLock = new ReentrantLock();
+  final WriterLock writerLock = new WriterLock(System::nanoTime);
 
   /** See {@link RetryDetector}. Guarded by {@link #writerLock}. */
   final SequencedSet<RequestId> retriedRequests = new LinkedHashSet<>();

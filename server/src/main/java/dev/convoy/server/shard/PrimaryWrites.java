@@ -199,7 +199,11 @@ final class PrimaryWrites {
     }
     try {
       ShardWrite scanned = retryDetector.skipAppliedRecords(write);
-      copy.writerLock.lock();
+      CompletableFuture<?> release = copy.writerLock.lockOrDefer();
+      if (release != null) {
+        resubmitAfter(release, submission);
+        return;
+      }
       try {
         admitWrite(submission, scanned);
       } finally {
