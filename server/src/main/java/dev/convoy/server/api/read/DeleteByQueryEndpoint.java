@@ -221,7 +221,7 @@ record DeleteByQueryEndpoint(
       RestRequest batchRequest =
           ReadRoutes.deriveRequest(
               request, Map.of("allow_partial_search_results", "false"), System.nanoTime());
-      return new PinnedTarget(batchRequest, scroll.pointInTime(), KEEP_ALIVE, true);
+      return new PinnedTarget(batchRequest, scroll.pointInTime(), KEEP_ALIVE, _ -> true);
     }
 
     private CompletableFuture<Scroll> deleteRemaining(Scroll scroll) {

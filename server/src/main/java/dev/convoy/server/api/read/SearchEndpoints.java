@@ -100,7 +100,7 @@ record SearchEndpoints(SearchService searches, ScrollService scrolls, SearchWarm
             request,
             PointInTime.parse(pit.getString("id")),
             Quantities.parseDuration("keep_alive", pit.getString("keep_alive", "0")),
-            false);
+            _ -> false);
     return SearchService.respond(
         request,
         search,

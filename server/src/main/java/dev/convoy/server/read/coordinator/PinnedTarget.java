@@ -10,14 +10,15 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * A point in time as one request reads it.
  *
- * @param skipsDeletedIndices whether an index that has been deleted counts as empty
+ * @param mayBeDeleted selects, by UUID, the indices that count as empty once they are deleted
  */
 public record PinnedTarget(
-    RestRequest request, PointInTime pointInTime, Duration keepAlive, boolean skipsDeletedIndices) {
+    RestRequest request, PointInTime pointInTime, Duration keepAlive, LongPredicate mayBeDeleted) {
   ReadOptions parseOptions() {
     return ReadOptions.parse(request, false).withPointInTime(pointInTime, keepAlive);
   }
@@ -26,10 +27,15 @@ public record PinnedTarget(
   Collection<ShardId> listShards(ClusterState state) {
     pointInTime.checkAccess(state, request);
     List<ShardId> existing = pointInTime.listExistingShards(state);
-    if (skipsDeletedIndices) {
-      return existing;
+    Set<ShardId> pinned = pointInTime.nodesByShard().keySet();
+    if (existing.size() == pinned.size()) {
+      return pinned;
     }
-    Set<ShardId> shardIds = pointInTime.nodesByShard().keySet();
+    List<ShardId> shardIds =
+        pinned.stream()
+            .filter(
+                id -> state.findIndex(id.indexUuid()) != null || !mayBeDeleted.test(id.indexUuid()))
+            .toList();
     // Otherwise the shards of a deleted index are reported as failed.
     if (existing.size() < shardIds.size() && !parseOptions().allowsPartialResults()) {
       throw new ConvoyException(

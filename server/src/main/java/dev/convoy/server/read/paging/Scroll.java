@@ -4,17 +4,25 @@ import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.PartialResult;
+import dev.convoy.index.search.RequiredClause;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitRequest;
+import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.read.FrozenTimeRanges;
 import dev.convoy.server.read.coordinator.CompletedRead;
 import dev.convoy.server.read.local.PointInTime;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -59,6 +67,33 @@ public record Scroll(PointInTime pointInTime, SearchRequest nextPage, long match
     }
     ObjectNode body = ((ObjectNode) firstPage.body()).deepCopy().put("sort", "_doc");
     return new Scroll(pointInTime, SearchRequest.parse(body, firstPage.nowMillis(), null), -1);
+  }
+
+  /** Returns the UUIDs of the pinned generations that the time range of {@code search} excludes. */
+  static Set<Long> listUnmatchedUuids(CompletedRead<PointInTime> opened, SearchRequest search) {
+    RequiredClause range = RequiredClause.findTimeRange(search);
+    if (range == null) {
+      return Set.of();
+    }
+    Set<Long> uuids = new HashSet<>();
+    Map<String, TimeBoundedQuery> boundsByMapping = new HashMap<>();
+    for (IndexInfo index : opened.getResult().listExistingIndices(opened.state())) {
+      long[] timestamps = FrozenTimeRanges.findBounds(index);
+      TimeBoundedQuery bounds =
+          timestamps == null
+              ? null
+              : boundsByMapping.computeIfAbsent(
+                  index.getMappingJson(),
+                  json -> range.compileBounds(Mapping.parse(json), search.nowMillis()));
+      if (bounds != null
+          && bounds.isBounded()
+          && new FrozenTimeRanges(Collections.singletonList(timestamps))
+              .selectShards(bounds.min(), bounds.max())
+              .isEmpty()) {
+        uuids.add(index.getUuid());
+      }
+    }
+    return uuids;
   }
 
   private static boolean hasSegmentOrder(IndexInfo index) {

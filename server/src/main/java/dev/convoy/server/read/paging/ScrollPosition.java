@@ -1,10 +1,13 @@
 package dev.convoy.server.read.paging;
 
+import dev.convoy.index.search.common.WireLists;
 import dev.convoy.index.search.hit.Hit;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +22,16 @@ import org.jspecify.annotations.Nullable;
  * @param repeatsFirstId whether a node of 0.4.0 or 0.3.0 has answered a repeated first id, and so
  *     may have skipped a page
  * @param acceptsLastState whether the scroll continues without the catalog lease. Nodes of 0.4.0
- *     neither read nor write this last field
+ *     neither read nor write this field and the next
+ * @param unmatchedUuids the pinned indices that hold no match, and so may be deleted
  */
 record ScrollPosition(
     Scroll scroll,
     long pageCount,
     @Nullable Hit previousCursor,
     boolean repeatsFirstId,
-    boolean acceptsLastState) {
+    boolean acceptsLastState,
+    Set<Long> unmatchedUuids) {
   /** The page number of the first id. */
   static final long FIRST_PAGE = 1;
 
@@ -37,7 +42,10 @@ record ScrollPosition(
         input.readVarLong(),
         input.readBoolean() ? Hit.readFrom(input) : null,
         input.readBoolean(),
-        input.remaining() > 0 && input.readBoolean());
+        input.remaining() > 0 && input.readBoolean(),
+        input.remaining() > 0
+            ? Set.copyOf(WireLists.readList(input, ByteReader::readLong))
+            : Set.of());
   }
 
   void writeTo(ByteWriter output) {
@@ -49,6 +57,7 @@ record ScrollPosition(
     }
     output.writeBoolean(repeatsFirstId);
     output.writeBoolean(acceptsLastState);
+    WireLists.writeList(output, List.copyOf(unmatchedUuids), (uuid, _) -> output.writeLong(uuid));
   }
 
   /** Returns the position from which to answer the id of page {@code pageNumber}, or throws. */
@@ -70,13 +79,13 @@ record ScrollPosition(
           "the first [scroll_id] has already returned the second page; send the [_scroll_id] of the latest response, or start a new scroll if that response was lost");
     }
     return new ScrollPosition(
-        scroll.moveTo(previousCursor), pageNumber, null, false, acceptsLastState);
+        scroll.moveTo(previousCursor), pageNumber, null, false, acceptsLastState, unmatchedUuids);
   }
 
   /** Returns the position after one more page, which ends at {@code next}. */
   ScrollPosition advance(Scroll next) {
     return new ScrollPosition(
-        next, pageCount + 1, scroll.nextPage().cursor(), false, acceptsLastState);
+        next, pageCount + 1, scroll.nextPage().cursor(), false, acceptsLastState, unmatchedUuids);
   }
 
   static ConvoyException createLostPageError() {

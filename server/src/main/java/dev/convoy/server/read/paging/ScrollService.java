@@ -16,6 +16,7 @@ import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.metadata.client.CatalogBarrier;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.read.coordinator.CompletedRead;
 import dev.convoy.server.read.coordinator.PinnedTarget;
 import dev.convoy.server.read.coordinator.ReadRoutes;
 import dev.convoy.server.read.coordinator.RemoteReader;
@@ -45,6 +46,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class ScrollService {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_OPEN_ATTEMPTS = 3;
   private static final int MAX_BODY_BYTES = 128 << 10;
 
   private final SearchService searches;
@@ -122,45 +124,57 @@ public final class ScrollService {
 
   public CompletableFuture<RestResponse> startScroll(RestRequest request, ObjectNode body) {
     SearchLimits.checkLimit("the body length of a scroll", request.body().length, MAX_BODY_BYTES);
+    return openScroll(request, Scroll.parseFirstPage(body), MAX_OPEN_ATTEMPTS);
+  }
+
+  /** Pins again if an index is deleted before the first page, as retention does at any time. */
+  private CompletableFuture<RestResponse> openScroll(
+      RestRequest request, SearchRequest firstPage, int attemptCount) {
     Duration keepAlive = request.getDuration("scroll", Duration.ZERO);
-    SearchRequest firstPage = Scroll.parseFirstPage(body);
     return pointsInTime
         .open(request, keepAlive, false)
         .thenCompose(
-            opened -> {
-              PointInTime pointInTime = opened.getResult();
-              var id =
-                  new ScrollId(
-                      pointInTime.id(),
-                      ScrollPosition.FIRST_PAGE,
-                      remoteReader.localReader().nodeName());
+            opened ->
+                CompletableFuture.completedFuture(opened)
+                    .thenCompose(_ -> readFirstPage(request, keepAlive, opened, firstPage))
+                    .exceptionallyCompose(
+                        failure ->
+                            pointsInTime
+                                .release(opened.getResult())
+                                .thenComposeAsync(
+                                    _ ->
+                                        attemptCount > 1
+                                                && RestErrors.translate(failure).isIndexNotFound()
+                                            ? openScroll(request, firstPage, attemptCount - 1)
+                                            : CompletableFuture.completedFuture(
+                                                RestResponse.ofError(failure)),
+                                    request.executor())));
+  }
 
-              return CompletableFuture.completedFuture(opened)
-                  .thenCompose(
-                      _ ->
-                          readPage(
-                              createTarget(request, pointInTime, keepAlive),
-                              id,
-                              Scroll.start(opened, firstPage),
-                              true,
-                              next ->
-                                  new ScrollPosition(
-                                      next,
-                                      ScrollPosition.FIRST_PAGE,
-                                      null,
-                                      false,
-                                      CatalogBarrier.acceptsLastState(
-                                          opened.state(), request.parameters()))))
-                  .thenCompose(
-                      page ->
-                          sendOperation(Operation.CREATE, id, keepAlive, page.next)
-                              .thenApply(_ -> page.response))
-                  .exceptionallyCompose(
-                      failure ->
-                          pointsInTime
-                              .release(pointInTime)
-                              .thenApply(_ -> RestResponse.ofError(failure)));
-            });
+  private CompletableFuture<RestResponse> readFirstPage(
+      RestRequest request,
+      Duration keepAlive,
+      CompletedRead<PointInTime> opened,
+      SearchRequest firstPage) {
+    PointInTime pointInTime = opened.getResult();
+    var id =
+        new ScrollId(
+            pointInTime.id(), ScrollPosition.FIRST_PAGE, remoteReader.localReader().nodeName());
+    boolean acceptsLastState =
+        CatalogBarrier.acceptsLastState(opened.state(), request.parameters());
+    Set<Long> unmatchedUuids = Scroll.listUnmatchedUuids(opened, firstPage);
+    return readPage(
+            createTarget(request, pointInTime, keepAlive, unmatchedUuids),
+            id,
+            Scroll.start(opened, firstPage),
+            true,
+            next ->
+                new ScrollPosition(
+                    next, ScrollPosition.FIRST_PAGE, null, false, acceptsLastState, unmatchedUuids))
+        .thenCompose(
+            page ->
+                sendOperation(Operation.CREATE, id, keepAlive, page.next)
+                    .thenApply(_ -> page.response));
   }
 
   private CompletableFuture<RestResponse> continueScroll(RestRequest request) {
@@ -178,7 +192,8 @@ public final class ScrollService {
                   createTarget(
                       ReadRoutes.deriveRequest(request, options, request.receivedNanos()),
                       stored.scroll().pointInTime(),
-                      keepAlive);
+                      keepAlive,
+                      stored.unmatchedUuids());
               target
                   .pointInTime()
                   .checkAccess(searches.coordinator().metadata().getState(), request);
@@ -205,13 +220,13 @@ public final class ScrollService {
 
   /** The position would pass the hits of a shard that did not answer, so no page is partial. */
   private static PinnedTarget createTarget(
-      RestRequest request, PointInTime pointInTime, Duration keepAlive) {
+      RestRequest request, PointInTime pointInTime, Duration keepAlive, Set<Long> unmatchedUuids) {
     Map<String, String> overrides = Map.of("allow_partial_search_results", "false");
     return new PinnedTarget(
         ReadRoutes.deriveRequest(request, overrides, request.receivedNanos()),
         pointInTime,
         keepAlive,
-        false);
+        unmatchedUuids::contains);
   }
 
   private CompletableFuture<Page> readPage(
