@@ -504,6 +504,7 @@ class DataNodeTest {
       throws IOException {
     List<DataNode> nodes = startShard(directory);
     commitWrite(nodes.getFirst().findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
+    updateIndex(index -> index.setStream("events"));
     var item =
         new WriteItem(WriteItem.Type.CREATE, "2", -1, -1, new byte[0], 0, 0)
             .toIdCheck(WriteItem.ANY_TIMESTAMP);
