@@ -44,7 +44,7 @@ public final class CommitVerifier {
       }
       return;
     }
-    try (var input = new SegmentInput(file, /* isShared= */ false)) {
+    try (var input = new SegmentInput(file)) {
       input.readAllBytes(consumer);
     } catch (InternalError fault) {
       // The JVM can deliver the error of a mapped read after the read has returned.

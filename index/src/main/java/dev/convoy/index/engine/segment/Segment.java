@@ -35,9 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Segment implements ColumnSet {
   /**
-   * Unmapping takes a handshake with every thread, and the kernel then frees a deleted file's
-   * blocks. Neither may delay the search that drops the last reference. See {@link #open} for the
-   * bound.
+   * Unmapping a deleted file makes the kernel free its blocks, which must not delay the search that
+   * drops the last reference. See {@link #open} for the bound.
    */
   private static final Executor UNMAPPER =
       Executors.newSingleThreadExecutor(

@@ -7,7 +7,6 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -63,9 +62,7 @@ public final class SegmentInput implements Closeable {
   private final long firstKey = NEXT_ID.incrementAndGet() << (Integer.SIZE - BLOCK_SHIFT);
 
   private final Path path;
-  private final Arena arena;
-  private final ByteBuffer mapping;
-  private final long address;
+  private final MappedFile mapping;
   private final int bodyLength;
 
   /** The length of the body without the checksums of its blocks. */
@@ -163,25 +160,18 @@ public final class SegmentInput implements Closeable {
   }
 
   public SegmentInput(Path path) throws IOException {
-    this(path, /* isShared= */ true);
-  }
-
-  /**
-   * Unless {@code isShared}, one thread uses it, and closing takes no handshake with the others.
-   */
-  @SuppressWarnings("MustBeClosedChecker")
-  public // close() closes the arena.
-  SegmentInput(Path path, boolean isShared) throws IOException {
     this.path = path;
-    arena = isShared ? Arena.ofShared() : Arena.ofConfined();
     try (FileChannel channel = FileChannel.open(path)) {
-      long size = channel.size();
-      checkFormat(size >= FOOTER_BYTES && size <= Integer.MAX_VALUE, "invalid length " + size);
-      MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
-      address = memory.address();
-      NativeMemory.adviseRange(address, size, NativeMemory.ADVICE_RANDOM);
-      memory.asSlice(Math.max(0, size - TYPICAL_TRAILER_BYTES)).load();
-      mapping = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+      long fileSize = channel.size();
+      checkFormat(
+          fileSize >= FOOTER_BYTES && fileSize <= Integer.MAX_VALUE, "invalid length " + fileSize);
+      mapping = new MappedFile(channel, (int) fileSize);
+    }
+    try {
+      int size = mapping.getSize();
+      mapping.adviseRange(0, size, NativeMemory.ADVICE_RANDOM);
+      int loadedLength = Math.min(size, TYPICAL_TRAILER_BYTES);
+      mapping.loadRange(size - loadedLength, loadedLength);
       bodyLength = locateTrailer();
       ByteBuffer trailer = ByteBuffer.wrap(readTrailer()).order(ByteOrder.LITTLE_ENDIAN);
       int footerOffset = trailer.limit() - FOOTER_BYTES;
@@ -197,17 +187,17 @@ public final class SegmentInput implements Closeable {
       blockRuns = new short[pageChecksums.length];
       trailer.position(footerOffset - pageChecksums.length * Integer.BYTES);
       trailer.asIntBuffer().get(pageChecksums);
-    } catch (IOException | RuntimeException failure) {
-      arena.close();
+    } catch (RuntimeException failure) {
+      mapping.close();
       throw failure;
     } catch (InternalError fault) {
-      arena.close();
+      mapping.close();
       throw createReadFailure(path, fault);
     }
   }
 
   public int getSizeBytes() {
-    return mapping.limit();
+    return mapping.getSize();
   }
 
   public ByteReader readMetadata() {
@@ -273,7 +263,7 @@ public final class SegmentInput implements Closeable {
   /** Returns true if the page cache already has the part. */
   private boolean prefetchPart(int start) {
     int length = Math.min(SCAN_PART_BYTES, bodyLength - start);
-    if (MemorySegment.ofBuffer(mapping).asSlice(start, length).isLoaded()) {
+    if (mapping.isRangeLoaded(start, length)) {
       return true;
     }
     // The kernel limits each call to the device's read-ahead, which can be 128 KiB.
@@ -286,7 +276,7 @@ public final class SegmentInput implements Closeable {
   @Override
   public void close() {
     pooledPages.close();
-    arena.close();
+    mapping.close();
   }
 
   public static CorruptDataException createReadFailure(Path path, InternalError fault) {
@@ -296,14 +286,14 @@ public final class SegmentInput implements Closeable {
 
   /** Returns the length of the body. A damaged length must not cause a large allocation. */
   private int locateTrailer() {
-    int footerOffset = mapping.limit() - FOOTER_BYTES;
+    int footerOffset = mapping.getSize() - FOOTER_BYTES;
     int length = mapping.getInt(footerOffset);
     checkFormat(
         mapping.getInt(footerOffset + 2 * Integer.BYTES) == SegmentOutput.MAGIC
             && length >= 0
             && length <= footerOffset,
         "invalid footer");
-    int end = mapping.limit() - Integer.BYTES;
+    int end = mapping.getSize() - Integer.BYTES;
     checkFormat(
         mapping.getInt(end) == scanBlocks(length, end, _ -> {}),
         "checksum mismatch in the trailer");
@@ -311,7 +301,7 @@ public final class SegmentInput implements Closeable {
   }
 
   private byte[] readTrailer() {
-    byte[] trailer = new byte[mapping.limit() - bodyLength];
+    byte[] trailer = new byte[mapping.getSize() - bodyLength];
     copyUnverified(bodyLength, trailer, 0, trailer.length);
     int end = trailer.length - Integer.BYTES;
     checkFormat(
@@ -361,7 +351,7 @@ public final class SegmentInput implements Closeable {
     ByteBuffer copy = frame.asByteBuffer().limit(length);
     try {
       adviseRange(page * PAGE_BYTES, length, NativeMemory.ADVICE_WILL_NEED);
-      copy.put(0, mapping, page * PAGE_BYTES, length);
+      mapping.copyBytes(page * PAGE_BYTES, copy);
       checkPage(page, SegmentOutput.computeChecksum(copy) == pageChecksums[page]);
       frame.asSlice(Math.clamp(dataLength - page * PAGE_BYTES, 0, length)).fill((byte) 0);
     } catch (InternalError fault) {
@@ -430,8 +420,7 @@ public final class SegmentInput implements Closeable {
   }
 
   private void adviseRange(int offset, int maxLength, int advice) {
-    NativeMemory.adviseRange(
-        address + offset, Math.clamp(bodyLength - offset, 0, maxLength), advice);
+    mapping.adviseRange(offset, Math.clamp(bodyLength - offset, 0, maxLength), advice);
   }
 
   /** A damaged checksum needs no check of its own, because its block then fails. */
@@ -482,7 +471,7 @@ public final class SegmentInput implements Closeable {
   /** A checksum of the mapping itself would crash the JVM on SIGBUS. */
   private void copyUnverified(int offset, byte[] target, int targetOffset, int length) {
     try {
-      mapping.get(offset, target, targetOffset, length);
+      mapping.copyBytes(offset, target, targetOffset, length);
     } catch (InternalError fault) {
       throw createReadFailure(path, fault);
     }
