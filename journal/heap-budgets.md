@@ -83,8 +83,7 @@ The final design passed ten minutes on a quiet eight-core machine at c6c5d4b. Th
 - Late refusals, above. They need estimates before execution for aggregations, highlighting and scrolls.
 - Bodies of 60 MB are single arrays. On a 1 GiB heap G1 often needs a full collection to place one. Pauses took a sixth to a quarter of the soak test.
 - Dictionaries below 128 KiB have a budget, but it is not part of the total.
-- The catalog's estimate omits hosted copies, parsed mappings and cached Raft entries. A full catalog of 13 MB and 1,168 shards raised the live heap of a
-  256 MiB node by 42 MiB. Rollovers can grow the catalog past its limit.
+- The catalog's estimate omits cached Raft entries, and [rollovers](bugs/known-33-catalog-estimate-omits-copies.md) can grow the catalog and the hosted copies past their limits.
 
 ## The shares
 
@@ -94,7 +93,7 @@ for those and for the garbage collector.
 | Share | Size | When it is used up |
 |---|---|---|
 | Memory tails | A third of the heap above 192 MiB, less the share of packed frames, and at least 13% | Flushes start at three quarters of it, replication slows at seven eighths, and then writes get 429 |
-| The [catalog](../docs/limits.md#the-catalog), which counts as tails | Three eighths of that | Requests that would grow it get 429 |
+| The [catalog](../docs/limits.md#the-catalog), which counts as tails, as do hosted copies within this share | Three eighths of that | Requests that would grow it get 429 |
 | Earlier cluster states, on a controller | 2%, up to 128 MiB | A reader that is further behind gets a snapshot |
 | `dictionaries` of the shards that take writes. Beyond 128 KiB each, they count as tails | As the catalog, and up to 16% of a small heap | From two thirds, new text is compressed less well. Then a shard without recent writes answers 429 |
 | Records that wait for the log or the index | 4%, up to 128 MiB | Writes get 429 |

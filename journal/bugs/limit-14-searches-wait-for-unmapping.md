@@ -8,7 +8,7 @@ Status: fixed
 - **Cause** (one thread dump). 56 search threads were in `Segment.open`, `unmapReleasedFiles` and `SegmentInput.close`. Closing a shared arena needs a handshake with every thread, and the VM thread runs those one at a time. About 18,700 files were mapped.
 - **Reproduced** with 1,008 shards on a heap of 256 MiB: 4,096 files waited to be unmapped, up to 10 of 16 searches were in the handshake, and most of the others waited for the locks of their shards.
 - **Fix.** `MappedFile` maps a `MappedByteBuffer`, counts its running reads, and unmaps it with `Unsafe.invokeCleaner` after the last one. That stops no other thread, and a read after `close` still throws.
-  In alternating runs on a busy machine, the script's searches ran at 67, 73 and 62 a second, against 24 and 29 before.
+  In alternating runs on a busy machine, the script's searches ran at 67, 73 and 62 a second, against 24, 29 and 29 before.
 - **Rejected.** One arena for many files lets a loaded shard keep deleted files on the disk. Reading small files into the heap leaves the larger ones as they were. An automatic arena unmaps only at a collection.
   `mmap` through the foreign linker needs its own `open`, with the platform's encoding of paths; it is the replacement once the JDK removes `invokeCleaner`.
 - **Cost.** Two atomic operations for each copy out of a mapping, which a page in the pool does not need; not benchmarked. The JVM must allow `sun.misc.Unsafe`, as `bin/jvm.options` does.

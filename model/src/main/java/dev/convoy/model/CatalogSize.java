@@ -20,6 +20,12 @@ public record CatalogSize(
     long indexBytes, long resourceBytes, PMap<String, Integer> mappingCounts) {
   static final CatalogSize EMPTY = new CatalogSize(0, 0, HashTreePMap.empty());
 
+  /** The engine and replication state of an idle copy on its node, frozen or not. */
+  public static final int HOSTED_COPY_BYTES = 6_000;
+
+  /** One record of a change, with its key, in both copies of the cluster state. */
+  public static final int CHANGE_BYTES = 600;
+
   private static final int STATE_COPY_COUNT = 2;
 
   /** An index of one shard is two entities, and was measured at 1.9 to 2.5 KB per copy. */

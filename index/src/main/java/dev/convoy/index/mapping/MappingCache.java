@@ -9,7 +9,8 @@ import java.util.function.Function;
  * that. Thousands of backing indices, and all concurrent searches of them, share the instance.
  */
 final class MappingCache {
-  private static final int MAX_RETAINED_BYTES = 32 << 20;
+  private static final long MAX_RETAINED_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private static final Cache<String, Mapping> REACHABLE =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();

@@ -280,7 +280,7 @@ public final class Controller {
       case SNAPSHOT -> SnapshotCommands.apply(transaction, command.getSnapshot(), result);
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");
     }
-    if (catalogBudget.isExceeded(command, getState())) {
+    if (catalogBudget.isExceeded(command, before, getState())) {
       RetainedDeletions.releaseAtLimit(transaction);
     }
     catalogBudget.checkGrowth(command, before, getState());

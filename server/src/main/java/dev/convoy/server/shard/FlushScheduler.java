@@ -1,5 +1,7 @@
 package dev.convoy.server.shard;
 
+import dev.convoy.model.CatalogSize;
+import dev.convoy.model.ClusterState;
 import java.util.Comparator;
 import java.util.List;
 
@@ -13,11 +15,14 @@ final class FlushScheduler {
 
   void tick() {
     long nowNanos = System.nanoTime();
-    // The catalog takes its heap from the share of the tails, but never all of it.
+    // The catalog and the copies take their heap from the share of the tails, but never all of it.
+    ClusterState state = context.metadata.getState();
     long tailBytes =
         Math.min(
             context.budgets.catalogBytes,
-            context.metadata.getState().catalogSize().getTotalBytes());
+            state.catalogSize().getTotalBytes()
+                + (long) CatalogSize.CHANGE_BYTES * state.changes().size()
+                + (long) CatalogSize.HOSTED_COPY_BYTES * context.copies.listAll().size());
     List<HostedCopy> activeCopies =
         context.protocol.getReplication().listActiveShards().stream()
             .map(context.copies::get)

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.LogEnd;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.PutMapping;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.SnapshotCommand;
 import dev.convoy.model.proto.StartRestore;
 import dev.convoy.protocol.controller.ControllerFixture;
@@ -59,6 +62,28 @@ class CatalogBudgetTest {
     assertThat(home.listBackingIndices("events-0")).hasSize(2);
     assertRefused(
         "catalog_documents", () -> home.putResource(Resource.Kind.CREDENTIAL, "other", "{}"));
+  }
+
+  @Test
+  void copiesOfFrozenShardsRefuseOnlyNewIndices() {
+    home.putStreamTemplate("{'number_of_shards':20}");
+    home.createStreams(1);
+    for (int count = 0; count < 10; count++) {
+      home.rollOver("events-0");
+    }
+    while (home.getState().unfrozenIndices().size() > 1) {
+      home.advance(Duration.ofMinutes(11));
+      for (ShardPlacement shard : home.getState().listUnfrozenShards()) {
+        home.report(shard, ShardReport.newBuilder().setFrozenLog(LogEnd.getDefaultInstance()));
+      }
+    }
+    home.create("kept");
+    home.getController().setCatalogLimit(getCatalogBytes() + 3 * TEXT_LENGTH / 2);
+
+    assertRefused("hosted_copies", () -> home.create("new"));
+    putLargeMapping("kept");
+    home.rollOver("events-0");
+    assertThat(home.listBackingIndices("events-0")).hasSize(12);
   }
 
   @Test
