@@ -5,7 +5,7 @@ import functools
 from collections.abc import Iterator
 from typing import Any, Callable, NamedTuple
 
-from record import BUCKET_SECONDS, RETENTION_SECONDS, Entry, Record, Violation, get_region, is_acknowledged
+from record import BUCKET_SECONDS, RETENTION_SECONDS, Entry, Record, Violation, Write, get_region, is_acknowledged
 from rules import catalog, cluster, erasure, merges, responses, sets
 
 
@@ -31,9 +31,15 @@ def find_scroll(record: Record) -> Entry:
                       and not read["freshness"].get("incomplete"))
 
 
-def remove_second_document(target: str, record: Record) -> None:
+def list_acknowledged_writes(record: Record, target: str, serials: list[int]) -> list[Write]:
+    return [write for write in record.list_writes() if write.entry["target"] == target and is_acknowledged(write.result)
+            and write.item["source"]["serial"] in serials]
+
+
+def remove_document(target: str, record: Record) -> None:
+    """Removes an acknowledged document that is not the last."""
     serials = find_final_read(record, target)["serials"]
-    serials.remove(sorted(serials)[1])
+    serials.remove(list_acknowledged_writes(record, target, sorted(serials)[:-1])[0].item["source"]["serial"])
 
 
 def duplicate_event(record: Record) -> None:
@@ -50,9 +56,11 @@ def forbid_write(record: Record) -> None:
 
 
 def expire_event_early(record: Record) -> None:
-    find_entry(record, "read", lambda read: read["target"] == "expiring" and read.get("max_staleness_ms") == 0 and len(read["serials"]) > 3
-               and not read.get("is_unfinished") and not record.list_windows(read["start"], read["end"])
-               and read["end"] < read["bucket"] * BUCKET_SECONDS + RETENTION_SECONDS)["serials"].clear()
+    read = find_entry(record, "read", lambda read: read["target"] == "expiring" and read.get("max_staleness_ms") == 0 and read["serials"]
+                      and not read.get("is_unfinished") and not record.list_windows(read["start"] - RETENTION_SECONDS, read["end"])
+                      and read["end"] < read["bucket"] * BUCKET_SECONDS + RETENTION_SECONDS
+                      and any(write.entry["end"] < read["start"] - 1 for write in list_acknowledged_writes(record, "expiring", read["serials"])))
+    read["serials"].clear()
 
 
 def repeat_hit_before_failed_page(record: Record) -> None:
@@ -64,22 +72,27 @@ def skip_scroll_page(record: Record) -> None:
     del find_scroll(record)["serials"][:7]
 
 
-def find_restored_contents(record: Record) -> Entry:
-    return find_entry(record, "contents", lambda entry: "deletion" in entry and entry["serials"] and not record.list_windows(0, entry["end"])
-                      and all(deletion["status"] == 200 for deletion in record.list_index_deletions(entry["target"]) if deletion["start"] < entry["end"]))
+def find_deleted_document(record: Record) -> tuple[Entry, Entry]:
+    """Returns the contents of a restored snapshot, and the source of a document in it whose write met no deletion or failover."""
+    for contents in (entry for entry in record.list_entries("contents") if "deletion" in entry):
+        deletions = record.list_index_deletions(contents["target"])
+        for entry, item, _ in list_acknowledged_writes(record, contents["target"], contents["serials"]):
+            if not record.list_windows(entry["start"], contents["end"]) and all(
+                    record.get_effect_end(deletion) < entry["start"] or (entry["end"] < deletion["start"] and deletion["number"] >= contents["deletion"])
+                    for deletion in deletions):
+                return contents, item["source"]
+    raise IndexError("no snapshot of a deleted index was restored")
 
 
-def lose_deleted_documents(record: Record) -> None:
-    find_restored_contents(record)["serials"].clear()
+def lose_deleted_document(record: Record) -> None:
+    contents, source = find_deleted_document(record)
+    contents["serials"].remove(source["serial"])
 
 
 def revive_deleted_index(record: Record) -> None:
-    contents = find_restored_contents(record)
-    deletion = find_entry(record, "delete_index", lambda entry: entry["number"] == contents["deletion"])
-    source = [item["source"] for entry, item, result in record.list_writes("recreated")
-              if item["source"]["serial"] in contents["serials"] and is_acknowledged(result) and entry["end"] < deletion["start"]][0]
-    find_entry(record, "read", lambda read: read.get("is_final") and (read["target"], read["bucket"]) == (contents["target"], source["bucket"]))[
-        "serials"].append(source["serial"])
+    contents, source = find_deleted_document(record)
+    read = find_entry(record, "read", lambda read: read.get("is_final") and (read["target"], read["bucket"]) == (contents["target"], source["bucket"]))
+    read["serials"].append(source["serial"])
 
 
 def misroute_alias_writes(record: Record) -> None:
@@ -122,14 +135,14 @@ PLANTS = [
     Plant("a final read fails", responses.check_read_responses, "status", lambda record: find_final_read(record, "events").update(status=503)),
     Plant("a scroll skips a page", responses.check_read_responses, "total", skip_scroll_page),
     Plant("a refused write is visible", sets.check_sets, "phantom", refuse_stored_write),
-    Plant("a lost event", sets.check_sets, "missing", functools.partial(remove_second_document, "events")),
-    Plant("a document is missing from its alias", sets.check_sets, "missing", functools.partial(remove_second_document, "current")),
-    Plant("a gap in a shard's history", sets.check_sets, "gap", functools.partial(remove_second_document, "sequence")),
+    Plant("a lost event", sets.check_sets, "missing", functools.partial(remove_document, "events")),
+    Plant("a document is missing from its alias", sets.check_sets, "missing", functools.partial(remove_document, "current")),
+    Plant("a gap in a shard's history", sets.check_sets, "gap", functools.partial(remove_document, "sequence")),
     Plant("a duplicate event", sets.check_sets, "duplicate", duplicate_event),
     Plant("retention deletes early", sets.check_sets, "missing", expire_event_early),
     Plant("a scroll with a failed page repeats a hit", sets.check_sets, "duplicate", repeat_hit_before_failed_page),
     Plant("a deleted index returns", sets.check_sets, "deleted_index", revive_deleted_index),
-    Plant("a write is in no index of a re-created name", sets.check_deleted_documents, "undelete", lose_deleted_documents),
+    Plant("a write is in no index of a re-created name", sets.check_deleted_documents, "undelete", lose_deleted_document),
     Plant("an alias write goes to a former write index", catalog.check_alias_writes, "alias", misroute_alias_writes),
     Plant("a template change is lost", catalog.check_templates, "template", revert_template),
     Plant("backing indices change their order", catalog.check_backing_indices, "backing_indices", reorder_backing_indices),
