@@ -31,7 +31,7 @@ and a promotion takes about 0.65 s of its cold code. Under 5% of the searches su
 ## Results (measured)
 
 `--clients 600 --cores 1 --generations 6 --seconds 120`, with heaps of 2,200 MB. Each follower had a virtual core of its own, on a machine with a load average of 100 to 180 that also ran home and the clients.
-The nodes lacked `CAP_SYS_NICE` unless stated. Each figure is one run, and each row includes those above it.
+The nodes lacked `CAP_SYS_NICE` unless stated. Each figure is one run, none is left out, and each row includes those above it.
 
 | Build | Longest write gap, s | Events/s in the last 30 s of searches; after them |
 |---|---|---|
@@ -42,15 +42,18 @@ The nodes lacked `CAP_SYS_NICE` unless stated. Each figure is one run, and each 
 | So do the warm-up and queued uploads | 36.6 | 460; 1,480 |
 | Searches yield further during it | 40.3 | 353; 1,120 |
 | Fewer connection attempts and refusals | 26.5, and 22.7 with privileges | 773; 1,493, and 903; 1,587 |
-| **Short tasks share a wake-up, and searches keep 2.5% of the cores** | 25.9 | 567; 1,507 |
+| **Short tasks share a wake-up, and searches keep 2.5% of the cores** | 25.9, 25.5, 25.4 | 567, 597, 670; 1,507 to 1,647 |
+| The same, with privileges | 36.0, 25.0 | 330, 903; 1,140 and 1,647 |
 | No searches, on the fifth row's build | 22.2 | 1,967; 2,347 |
+
+The run with 36.0 s took over within 30 s too. Its gap came later, when 612 items got 503, and was not traced. Before its throttle began, one follower's Raft leader changed once.
 
 The machine's other load moves these figures by several seconds, so the small steps are not resolved. The first guess was that the throttle would suffice. It left searches 1% of the core, but the flushes and uploads
 that they had delayed then took their place.
 
 ## Cost
 
-- Searches got 200 about 150 times per follower in those 150 s, against 195 before. Most of the rest now get 429 instead of 504.
+- Searches got 200 about 150 times per follower in those 150 s, against 195 before. With privileges, their low weight left 3 and 10 in one run. Most of the rest now get 429 instead of 504.
 - Reads that were admitted before the throttle began can outlast their timeout, because their failure waits for a search thread too. About 500 of the 600 clients gave up on one read after 60 s.
 - A node that is throttled answers cheap reads no sooner than expensive ones once it has fewer than three search threads.
 - A follower resumes up to 0.35 s later after a connection to its leader has failed.
