@@ -47,7 +47,7 @@ class NameMutationTest extends MutationTestCase {
             "{}"),
         new Mutation(
             "a read without the recovered index is complete",
-            "read.SplitNames",
+            "controller.catalog.SplitNames",
             "split -> !names.containsAll(split.omittedTargets)",
             "split -> false"),
         new Mutation(

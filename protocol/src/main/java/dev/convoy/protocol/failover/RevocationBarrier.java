@@ -12,9 +12,11 @@ import dev.convoy.protocol.controller.merge.CatalogMarks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -28,6 +30,10 @@ public final class RevocationBarrier {
 
   private final CatalogLeases catalogLeases;
   private final Map<String, Long> appliedHashesByMember = new HashMap<>();
+
+  /** A follower on 0.4.0 polls without a hash, so it could never confirm a revocation. */
+  private final Set<String> membersWithoutHash = new HashSet<>();
+
   private final List<Waiter> waiters = new ArrayList<>();
   private ClusterState hashedState = ClusterState.EMPTY;
   private OptionalLong committedHash = OptionalLong.empty();
@@ -53,6 +59,11 @@ public final class RevocationBarrier {
   public synchronized boolean recordPoll(String member, CatalogRequest request) {
     Long hash = request.hasAppliedKeysHash() ? request.getAppliedKeysHash() : null;
     appliedHashesByMember.compute(member, (_, _) -> hash);
+    if (hash == null) {
+      membersWithoutHash.add(member);
+    } else {
+      membersWithoutHash.remove(member);
+    }
     return !waiters.isEmpty();
   }
 
@@ -73,11 +84,12 @@ public final class RevocationBarrier {
     ClusterInfo cluster = state.cluster();
     Long expectedHash = committedHash.orElseThrow();
     List<String> laggingMembers =
-        Capability.KEY_LEASES.isActive(cluster)
-            ? Members.listAll(cluster).stream()
-                .filter(member -> !expectedHash.equals(appliedHashesByMember.get(member)))
-                .toList()
-            : List.of();
+        Members.listAll(cluster).stream()
+            .filter(member -> !expectedHash.equals(appliedHashesByMember.get(member)))
+            .filter(
+                member ->
+                    Capability.KEY_LEASES.isActive(cluster) || !membersWithoutHash.contains(member))
+            .toList();
     waiters.removeIf(
         waiter -> {
           if (!laggingMembers.isEmpty() && nowNanos - waiter.startNanos < TIMEOUT.toNanos()) {
@@ -90,7 +102,8 @@ public final class RevocationBarrier {
   }
 
   private static boolean needsKeyLease(ClusterInfo cluster, String member) {
-    return cluster.getFailover().getGroupList().contains(member)
+    return Capability.KEY_LEASES.isActive(cluster)
+        && cluster.getFailover().getGroupList().contains(member)
         && !Members.getMember(cluster, member).getMayLackGroup();
   }
 

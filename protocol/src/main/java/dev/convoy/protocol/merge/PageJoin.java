@@ -5,6 +5,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ExternalVersion;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.Json;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * larger than the offered ones, so a page can take several steps.
  */
 final class PageJoin {
+  private static final System.Logger LOGGER = System.getLogger(PageJoin.class.getName());
+
   private final TailTask task;
   private final ShardId shardId;
   private final SortedMap<Long, DocumentRecord> records;
@@ -207,6 +210,15 @@ final class PageJoin {
         conflicts.add(findSourceConflict(own, joined));
         conflicts.add(findSourceConflict(offered, joined));
         return;
+      }
+      if (RecordJoin.isDeletedUnseen(own, joined, offeredMarks)
+          || RecordJoin.isDeletedUnseen(offered, joined, ownMarks)) {
+        // A conflict entry would keep the source, which the delete must erase.
+        LOGGER.log(
+            System.Logger.Level.WARNING,
+            "document {0} of [{1}] is removed by a later delete on a cluster that lacked it",
+            Json.MAPPER.writeValueAsString(joined.id()),
+            ownIndex.getName());
       }
       conflicts.addAll(RecordJoin.listConflicts(shardId, own, joined, offeredMarks));
       DocumentRecord unmoved = VersionJoin.findUnmovedVersion(stored, own, joined);

@@ -339,6 +339,15 @@ final class RecordJoin {
         : null;
   }
 
+  /** Returns whether a delete has removed a put of {@code side} that its own cluster lacked. */
+  static boolean isDeletedUnseen(
+      DocumentRecord side, DocumentRecord joined, HighWaterMarks otherMarks) {
+    return side.isLive()
+        && !otherMarks.covers(side.origins().base())
+        && joined.origins().lastDelete().isAfter(side.origins().base())
+        && !applyLastDelete(side, joined).isLive();
+  }
+
   /** Returns {@code record} without what precedes the last delete of {@code other}. */
   static DocumentRecord applyLastDelete(DocumentRecord record, DocumentRecord other) {
     return applyDelete(record, createLastDelete(other).origins());

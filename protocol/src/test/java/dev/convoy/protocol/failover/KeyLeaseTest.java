@@ -163,6 +163,18 @@ class KeyLeaseTest {
     assertThat(releases).containsExactly(List.of("west"));
   }
 
+  @Test
+  void revocationBeforeTheLevelRisesNamesASilentMemberButNoneOfAnEarlierRelease() {
+    setGroup();
+    home.update(transaction -> transaction.updateCluster(cluster -> cluster.setFeatureLevel(4)));
+    barrier.waitForMembers(0, releases::add);
+    barrier.recordPoll("east", CatalogRequest.getDefaultInstance());
+    sendPoll(west, new RevocationBarrier(new CatalogLeases(0, 0)));
+    barrier.tick(home.getState(), RevocationBarrier.TIMEOUT.toNanos());
+
+    assertThat(releases).containsExactly(List.of("west"));
+  }
+
   private void startWaitWithEastConfirmed() {
     barrier.waitForMembers(0, releases::add);
     sendPoll(east, new RevocationBarrier(new CatalogLeases(0, 0)));
