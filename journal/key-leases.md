@@ -40,6 +40,6 @@ A member that knows of its restore, or has never applied a catalog, confirms not
 ## What remains
 
 - Without a group no lease is possible ([revocation-1](bugs/revocation-1-follower-without-group-accepts-revoked-key.md)).
-- Below feature level 5 the 90 s apply, and a revocation waits only for the majority. A member that is cut off just as the level rises keeps the 90 s too.
+- Below feature level 5 the 90 s apply, so a revocation [names a silent member](bugs/silence-1-revocation-during-upgrade.md). A member that is cut off just as the level rises keeps the 90 s too.
 - A member that an operator has taken out of the group, by `DELETE /_failover/group` or `force`, needs no lease. The leader cannot know that while it is cut off.
 - A restore that nobody detects can remove a revocation from the majority, as it can any catalog change.

@@ -7,3 +7,7 @@ Status: dismissed
 - **Why it is no bug.** A write is promised to survive failovers within its cluster, and a follower to show a prefix. Every read is marked `incomplete`, `max_staleness` gets 503, and the writes are merged when the region returns.
   After `accept_loss`, reads name the excluded region.
 - **Why it stays.** To have every write elsewhere, each acknowledgement would wait for another region, and a paused follower would stop the leader.
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands. Tried by reading: a wait for any one follower, which still makes each acknowledgement cross regions, and stops writes in a deployment of two.

@@ -30,3 +30,7 @@ Status: open
   - *Writes before a join.* The leader does not know that the other cluster exists.
 - **Checks.** The simulator's `Exemptions` waive exactly these writes, so they stay.
 - **Script.** `system-tests/cases/journal/journal_14_undetected_restore_reads_complete.py`
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands. Tried by reading: keeping reads `incomplete` after `accept_loss`, which ends fresh reads for good after the loss of one region; and letting the majority name a silent member, which it would do in every outage. Each remaining case needs a record outside the cluster before the acknowledgement.

@@ -43,3 +43,7 @@ None found.
 ## Test
 
 `system-tests/cases/operator/journal_21_crashed_majority_waits_for_third.py`
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands. Tried by reading: a vote of the store or of the data nodes, neither of which need have seen the last commit, and an election after a timeout, which is the same rule in both histories. The refusal loses nothing, and names its cause.

@@ -18,3 +18,7 @@ Status: open
 - **What is reported.** Reads are `incomplete` until `accept_loss`, and then name the excluded members. Health reports `restore` from the moment that the cluster knows of it until that call. A version that loses to a put is in [`convoy-conflicts`](../../docs/tail-recovery.md#conflicts).
 - **How to avoid it.** Let a restored region reach the others before it takes writes, or form a group.
 - **Script.** `system-tests/cases/journal/known_1_restored_leader_writes_below_successor.py`.
+
+## Review
+
+A model that had not written the argument tried to refute it. The loss stands, but the report was incomplete. In a run of the script, the leader logged nothing about the removed put, and `RecordJoin.findConflict` writes no entry for a version that a delete follows. The join has both sides' marks, so it can tell that the delete never saw the put. It must not keep the source, but it can log the index and id, which the tombstone keeps anyway. [silence-2](silence-2-unseen-put-is-deleted-silently.md) does that.

@@ -16,3 +16,8 @@ Status: fixed
   A follower's shard without a deleted document is not listed on request, so a late upload of its rolled-back tail waits for the periodic listing.
 - **Tests.** `system-tests/cases/objects/known_12_erasure_omits_late_object.py`, `system-tests/cases/objects/known_12_erasure_omits_pinned_tail.py`,
   `ObjectCommitStoreTest.objectThatArrivesAfterACollectionIsDeletedOnRequest`, and on MinIO `ObjectStoreTest.deletesEveryVersionInAVersionedBucket`.
+
+## Review
+
+A model that had not written the argument tried to refute it. What remains stands. On real processes, 256 compacted shards were listed in 0.2 s, were pending within 5.1 s while the store was paused, and a scroll that began after the compaction blocked nothing in either region.
+By reading, a late listing also counts as a success if `GarbageRules.listGarbage` selects nothing because the manifest is damaged or objects are retained. That was not run.

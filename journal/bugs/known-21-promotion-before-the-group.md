@@ -12,3 +12,7 @@ Status: fixed
 - **Cost.** If a member goes dark before it has the group, reads are `incomplete` until it returns or `accept_loss`, as they would have been before the group.
 - **What remains.** Both clusters take writes until they meet ([known-4](known-4-two-clusters-both-write.md)). A member whose group an operator deletes while it is cut off is like a forced one ([journal-14](journal-14-reads-claim-to-be-complete-after-restores-force.md)).
 - **Test.** `MembershipWithoutGroupTest.majorityDoesNotVouchForAMemberThatLacksTheGroup` and `system-tests/cases/journal/known_21_promotion_before_the_group.py`.
+
+## Review
+
+A model that had not written the argument tried to refute it. What remains stands, by reading: it is known-4 or journal-14.

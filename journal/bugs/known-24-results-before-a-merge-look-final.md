@@ -18,3 +18,7 @@ Status: fixed
   writes a conflict entry with that remainder (`RecordJoin.findFragment`).
 - **Cost.** Two reads of the cluster state per request. An update is marked also if its document is from the current leader, and an upsert gets the entry too.
 - **Script.** `system-tests/cases/merge/known_24_results_before_a_merge_look_final.py`
+
+## Review
+
+A model that had not written the argument tried to refute it. The four options fail as stated. Also tried by reading: a mark on every result while the cluster is incomplete, which adds nothing on the successor, whose puts prevail. A former leader's put that loses to a delete had no report until [silence-2](silence-2-unseen-put-is-deleted-silently.md).

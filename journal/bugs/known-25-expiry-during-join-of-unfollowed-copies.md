@@ -10,3 +10,7 @@ Status: fixed
   The delete was sent to a local index, and applying it to the leader's would destroy acknowledged writes, as in [catalogcheck-3](catalogcheck-3-local-delete-removes-leader-document.md).
   Nor is it silent: the promotion gets a 400 that names the index, and only `force` unites the copies.
 - **Test.** `RetainedDeletionsTest.unfollowedIndexDoesNotExpireWhileAnotherCopyIsBeingMergedIntoIt`
+
+## Review
+
+A model that had not written the argument tried to refute it. Its other half stands, by reading: the delete was addressed to a local index, and the promotion refuses without `force`.

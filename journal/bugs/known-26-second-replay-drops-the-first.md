@@ -10,3 +10,7 @@ Status: fixed
 - **What remains.** Two leaders that have not met can each log a replay with another source after the delete. The later one is then stored. Both clients have sent their document again after the delete, so this is the stated rule for two creates of one id. No deleted version stays that nobody sent again.
 - **Cost.** One lookup of the record per replay, only while the index is `incomplete`. Not measured.
 - **Test.** `LifetimeMergeTest.secondReplayWaitsWhileALateDeleteCanRestoreTheFirst`
+
+## Review
+
+A model that had not written the argument tried to refute it. What remains stands, by reading: both clients sent their document after the delete, so no deleted version returns by itself.

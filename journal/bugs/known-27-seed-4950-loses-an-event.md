@@ -21,3 +21,7 @@ It is no further bug, but [events-1](events-1-compacted-removal-is-not-undone.md
 - **The mutant** has no part in these steps: both creates found no document, and so had no condition to wait for.
 - **Not shown.** That the seed passes with the fix, since any change to the protocol changes what a seed does. The script of events-1 runs the same order of a compacted removal and a later holder on real processes.
 - **The 131 unidentified answers** of one benchmark run, which this id also covered, were not kept. [journal-19](journal-19-wrong-answers-benchmark-runs-were-never.md) has the attempts to repeat them.
+
+## Review
+
+A model that had not written the argument tried to refute it. The dismissal stands, by reading. The trace ends in the two causes of events-1, whose script covers that order. The seed was not run again.

@@ -16,3 +16,7 @@ Status: fixed
   | `PARTIAL` | The tail is in a dark region. The response has always said so |
 
 - **Script.** `system-tests/cases/snapshots/known_28_deletion_without_snapshot_is_not_reported.py`
+
+## Review
+
+A model that had not written the argument tried to refute it. The table stands, by reading. Each final deletion that the cluster can foresee is named in the response, and a snapshot on a follower is a new feature.

@@ -23,3 +23,7 @@ Status: open
 ## Test
 
 `system-tests/cases/security/known_29_restart_with_slow_clocks_revives_key.py`, and `CertificateMonitorTest.reportsRevocationsThatTheNodeHasNotLoaded`.
+
+## Review
+
+A model that had not written the argument tried to refute it. Both arguments stand. One statement is too strong: a cluster alone does have a second clock if it has an object store, whose responses carry a `Date`. That clock could decide nothing, for the same reason as another region's, but its offset could be logged. That was only read.

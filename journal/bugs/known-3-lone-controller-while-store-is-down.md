@@ -30,3 +30,7 @@ Status: open
   - *Merging the set-aside writes later.* The others have issued the same shard terms, session ids and catalog versions. It would need the lone node to become a cluster of its own, and then a joiner, which no node can be towards its own region.
 - **How to avoid it.** List all controllers in the node's file before you start it.
 - **Script.** `system-tests/cases/operator/known_3_lone_controller_while_store_is_down.py`.
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands. Tried by reading: evidence that a growth could leave outside the disk, the file and the store, of which there is none; and marking reads `incomplete` while the store is silent, which would refuse every fresh read of a one-controller cluster after a restart in an outage, and save no write. The report begins as early as anything can be detected.

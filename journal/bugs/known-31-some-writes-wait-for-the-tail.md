@@ -7,3 +7,7 @@ Status: dismissed
 - **Why it is no bug.** The refusal is explicit and retryable, names its cause, and stores nothing. New events, puts, upserts and deletes are taken at once, which is what the promise about streams needs.
 - **Why they cannot be answered.** Following is asynchronous, so the new leader has the same state whether or not the old one acknowledged another version of that id. A condition that holds in one of these histories fails in the other.
   Both a 200 and a 409 or 404 are therefore wrong in one of them, and a shipper discards an event on the latter two. `accept_loss` chooses the history, and ends the wait.
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands. Tried by reading: answering from the successor's state with `_incomplete`, as for a delete. A client acts on a 200 or a 409 of a condition, and no merge can take that back.

@@ -9,3 +9,7 @@ Status: dismissed
 - **Report.** A node logs one warning when a bulk has the headers of rsyslog and `Via`, `Forwarded` or `X-Forwarded-For`. It cannot recognize a proxy that adds none of them, or that adds a `User-Agent`.
   The manual's configuration also writes rejected bulks to `errorFile`.
 - **Not run** against a proxy.
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands. Tried by reading: closing the connection instead of answering, which the proxy turns into its own error response. No event is acknowledged, and the warning covers each proxy that can be recognized.

@@ -14,3 +14,7 @@ Status: open
   [`convoy-conflicts`](../../docs/tail-recovery.md#conflicts), and `ConvoyMergeConflicts` fires. Each node logs the deletion of an index with the cluster that decided it.
 - **How to avoid it.** Form a group of three, or stop the old leader's clients before the promotion.
 - **Script.** `system-tests/cases/journal/known_4_two_clusters_both_write.py`, which also requires the reports.
+
+## Review
+
+A model that had not written the argument tried to refute it. The argument stands: tried by reading were a tie-break through either store, and a wait for a lease in either direction, each of which stops writes after one outage. The report omitted a put that loses to a delete which never saw it, until [silence-2](silence-2-unseen-put-is-deleted-silently.md).

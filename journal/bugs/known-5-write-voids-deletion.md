@@ -15,3 +15,7 @@ Status: open
   The status stays green, because keeping the index is a valid choice. The report for a joined index, as after a forced leader's deletion, has no test on real processes.
 - **How to avoid it.** Form a group, and delete the reported index again.
 - **Script.** `system-tests/cases/journal/known_5_write_voids_deletion.py`, which also requires the report.
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands. Tried by reading: deleting the documents from before the deletion that the successor never wrote. A replay that got 409 for one of them has been discarded by its sender, so that loses events. The merge is the first moment at which the case can be detected, and health reports it from then on.

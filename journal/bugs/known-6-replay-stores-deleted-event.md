@@ -13,3 +13,7 @@ Status: open
   A merge logs a warning with the id and both indices for each pair that only a lost leader could decide (`Verdict.UNDECIDABLE`).
 - **How to avoid it.** Delete the event in the producer's queue too, or repeat the deletion after a replay. Take `@timestamp` from the event.
 - **Script.** `system-tests/cases/writes/known_6_replay_stores_deleted_event.py`
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands. Tried by reading: a refusal only for an equal source, which needs a hash that outlasts the erasure, and a refusal for a time after the delete, which is when corrections arrive. A counter of creates over tombstones would count every correction too.

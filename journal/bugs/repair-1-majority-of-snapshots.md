@@ -50,3 +50,13 @@ A volume's identity is no evidence: a revert in place keeps the device and the f
 ## Test
 
 `system-tests/cases/journal/repair_1_majority_of_snapshots.py`
+
+## Review
+
+A model that had not written the argument tried to refute it. It is refuted in two parts, both shown on real processes.
+
+- A disk can hold the writes: a running search replica has them, and discards them ([repair-4](repair-4-search-replica-is-reset.md)).
+- Not every rule also stops a power loss. With four nodes, only the node of a shard's single voter returned from a snapshot, while all controllers ran throughout. The shard had 100 of 200 documents, complete and green, although the writes were 20 s old.
+  Uploads leave a window of up to 1,000,000 operations or 15 minutes. If primaries reported their committed ends in heartbeats, the Raft leader could quarantine an election below that end. A crash loses no acknowledged write, so it would never trigger that rule.
+
+It stands for a restore that includes the controllers and leaves no copy with the writes. The log line is all that can be reported there, because a plain crash wrote the same line.

@@ -19,3 +19,9 @@ Status: open
 - **The duplicates of search-2** have the id and `@timestamp` of another event. Before 0.3.0 an update could change a timestamp, so two distinct events can look the same. Listing such pairs is a new endpoint; a scroll sorted by `_id` shows them.
 - **Report.** The only evidence is the release that created an index, and `GET /_cluster/upgrade` lists those indices, also after a restore.
 - **Script.** `system-tests/cases/operator/residual_18_stored_errors_stay.py` shows documents-2.
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands for the values that were never stored, but the case is wider than this file and the report say: 0.4.0 has stored wrong data too, and `indices_before_level_3` omits its indices.
+On real processes, a merge by 0.4.0 left a value unindexed ([known-19](known-19-conflicting-mappings-hide-document.md)). After the upgrade, an `exists` query counted 1 of 2 documents, complete and green, and no index was listed.
+That can be detected: `convoy-conflicts` has an entry whose `reason` begins with `stored with an unindexed value`. The leader could record the indices of those entries once.

@@ -15,3 +15,7 @@ Status: open
 - **What the merge does.** The stale leader's writes are a tail, and count as earlier than all of its successor's. Writes to other ids are kept. For an id that the successor has written, even earlier, the successor's put or delete prevails, as in [known-4](known-4-two-clusters-both-write.md).
 - **What is reported.** The successor is `incomplete` until it has that tail, and a version that loses to a put is in `convoy-conflicts`. The resumed node logs a warning and discards its leases as soon as its wall clock is corrected. Before that it has nothing to detect.
 - **Script.** `system-tests/cases/journal/residual_19_stopped_clocks_keep_lease.py`
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands. Tried by reading: the store's clock, and the clocks of the cluster's other nodes. The first needs a request before each acknowledgement, and the second stop too if the whole cluster is suspended. The report omitted a put that loses to a delete which never saw it, until [silence-2](silence-2-unseen-put-is-deleted-silently.md).

@@ -31,3 +31,9 @@ Status: open
   The other capabilities of level 4 are features, which get a clear refusal below it, or optimizations.
 - **Tests of the earlier effect.** `BulkWriteTest.splitNameTakesDeletesOnceItsOwnClusterIsUpgraded`, and the script of [residual-42](residual-42-old-follower-delays-local-fix.md).
 - **Script.** `system-tests/cases/operator/residual_9_fixes_wait_for_upgrade.py` shows [input-6](input-6-compressed-bulk-loses-trailing-events.md) on a node of 0.3.0.
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands for old nodes, and is refuted for `KEY_LEASES`. The lease needs every member, but the wait of a revocation and its `unconfirmed_clusters` need only the leader and the follower concerned ([silence-1](silence-1-revocation-during-upgrade.md)).
+On real processes, the list of unindexed values took effect in two upgraded regions beside one of 0.4.0, and outlasted the leader's return to 0.4.0 and its second upgrade.
+The promotion of the old region cleared it in the upgraded ones too, so their reads became complete without any consent. They could keep their own list while their leader is old.

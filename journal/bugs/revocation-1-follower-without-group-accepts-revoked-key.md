@@ -12,3 +12,8 @@ Status: open
   On the follower, `catalog_staleness_ms` gives the age of its keys.
 - **How to avoid it.** Form a group, or give keys an expiration.
 - **Test.** `KeyLeaseTest.revocationNamesASilentFollowerThatNeedsNoLease` for the report, and `system-tests/cases/security/revocation_1_follower_without_group.py`.
+
+## Review
+
+A model that had not written the argument tried to refute it. It stands, and on real processes the revocation of a forced leader named both other regions. The majority that a forced member has left cannot name it: it answered `"acknowledged": true` while that member accepted the key. Both keys were refused everywhere once they had met.
+Two further paths have fixes: [revocation-2](revocation-2-key-survives-a-rejoin.md) and [silence-1](silence-1-revocation-during-upgrade.md).

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** `RevocationBarrier` waited for nobody below feature level 5, although only the lease needs that level.
 - **Fix.** It waits at every level, and below 5 names each member that has not confirmed, since no short lease runs out there.
 - **What remains.** A follower whose last poll came from 0.4.0 can confirm nothing. Naming it would fail every revocation of a rolling upgrade, so it is left out.
-- **Test.** `KeyLeaseTest.revocationBeforeTheLevelRisesNamesASilentMemberButNoneOfAnEarlierRelease`.
+- **Test.** `KeyLeaseTest.revocationBeforeTheLevelRisesNamesASilentMemberButNoneOfAnEarlierRelease`, and `system-tests/cases/security/silence_1_revocation_during_upgrade.py`.
