@@ -29,7 +29,14 @@ final class OwnGrant {
 
   private static final long REMAINDER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Within this time, an agent that runs handles a renewal. */
+  private static final long MAX_TICK_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private long expiresAtNanos;
+  private long lastTickNanos;
+
+  /** The end of the last longer gap between ticks, as a slow commit causes. */
+  private long resumedAtNanos;
 
   /** The grant that this controller has last made, until the agent counts on its end. */
   private @Nullable Grant renewableGrant;
@@ -38,6 +45,8 @@ final class OwnGrant {
 
   OwnGrant(ClusterInfo cluster, long nowNanos) {
     expiresAtNanos = nowNanos + cluster.getLeadership().getGrant().getDurationNanos();
+    lastTickNanos = nowNanos;
+    resumedAtNanos = nowNanos;
   }
 
   /** Describes a grant of {@code grantor} to the sender of {@code message} in its epoch. */
@@ -179,12 +188,20 @@ final class OwnGrant {
     }
   }
 
-  /** Removes an expired grant, and stores the remainder of one that is no longer renewed. */
+  /**
+   * Removes an expired grant, and stores the remainder of one that is no longer renewed. The
+   * agent's own absence does not count: on a slow disk, each stored remainder would cause the next.
+   */
   synchronized void tick(Transaction transaction, long nowNanos) {
     removeIfExpired(transaction, nowNanos);
     ClusterInfo current = transaction.getCluster();
     long remainingNanos = expiresAtNanos - nowNanos;
+    if (nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS) {
+      resumedAtNanos = nowNanos;
+    }
+    lastTickNanos = nowNanos;
     if (Leadership.hasGroup(current)
+        && nowNanos - resumedAtNanos >= MAX_TICK_GAP_NANOS
         && current.getLeadership().hasGrant()
         && current.getLeadership().getGrant().getDurationNanos() - remainingNanos
             >= (renewableGrant != null ? RENEWAL_TIMEOUT_NANOS : REMAINDER_INTERVAL_NANOS)) {
