@@ -37,7 +37,7 @@ final class MappingSize {
 
   private static long estimateNodeBytes(JsonNode node, Set<JsonNode> visitedDefinitions) {
     if (!node.isContainer()) {
-      return TREE_ENTRY_BYTES + (node.isString() ? node.stringValue().length() : 0);
+      return (long) TREE_ENTRY_BYTES + (node.isString() ? node.stringValue().length() : 0);
     }
     if (node.has("type") && !visitedDefinitions.add(node)) {
       return 0;
