@@ -17,14 +17,16 @@ The README's other limits concern speed, missing features or explicit refusals.
 
 ## What held on real processes
 
-Each is one run, with one node in each region.
+Each is one run, with one node in each region unless it says otherwise.
 
 | Subject | Steps | Result |
 |---|---|---|
 | Rolling upgrade from 0.4.0 with security | A valid key searched in three regions five times a second, while each was upgraded and one was rolled back | No 503 or 401, also when the level rose |
 | Key leases | Revocations after a failover, beside a paused member, beside an isolated leader, and before the old leader's return with a cut link | No member accepted a revoked key. Only a paused or isolated member refused the valid one; an isolated leader did so after 30 s |
+| Key leases with three nodes in each region | Revocations beside an isolated Raft leader, while one was killed, and after the loss of home and of one in east | No node accepted a revoked key. Only the isolated node refused the valid one |
+| known-21 | A switchover and a restart of the new leader, before the member without the group was promoted | Fresh reads got 503 |
 | Revocations without a group | A follower with a local key, and two switchovers | Acknowledged in 0.3 s, and refused in both regions |
 | Scrolls | Twelve concurrent requests with the first id, and every later id sent twice | One second page, and each of 300 documents once |
 | `_erasure` | 256 compacted shards, a new scroll, and a paused store | See [known-12](bugs/known-12-erasure-omits-detectable-data.md#review) |
 
-The fixes of known-21 and events-2 were not run.
+The fix of events-2 was not run.
