@@ -2,7 +2,7 @@
 
 Promise: Requests need an unrevoked credential, and a revocation names each follower that may accept the key.
 Steps: two regions. East stops following, and home revokes a key. East follows again. Repeat the revocation, and switch over to east.
-Expected: 401 in both regions. Actual: east accepts the key, and so does home after the switchover.
+Expected: 401 in both regions.
 --control revokes the key once east follows again.
 """
 from _security import IS_CONTROL, SecuredCluster, run_secured_scenario

@@ -25,6 +25,7 @@ import dev.convoy.protocol.controller.leadership.MemberReports;
 import dev.convoy.protocol.controller.lifecycle.IndexAges;
 import dev.convoy.protocol.controller.lifecycle.RetentionGuard;
 import dev.convoy.protocol.controller.merge.CatalogMarks;
+import dev.convoy.protocol.controller.merge.ChangeKeys;
 import dev.convoy.protocol.controller.merge.ExpiredGenerations;
 import dev.convoy.protocol.controller.merge.IndexMerges;
 import dev.convoy.protocol.controller.merge.PendingDeletions;
@@ -220,12 +221,19 @@ public final class CatalogMirror {
         && RetainedDeletions.isNeededByFollower(transaction.getState(), index, leader);
   }
 
+  /** The update then has the leader's version of a formerly mirrored key, unless it is revoked. */
+  private boolean hasLeaderChanged(Resource local) {
+    return local.getWasFollowed()
+        && update.getChangesList().stream()
+            .anyMatch(change -> change.getKey().equals(ChangeKeys.forResource(local)));
+  }
+
   private void mirrorResources(boolean isSnapshot) {
     ClusterState state = transaction.getState();
     for (Resource key :
         isSnapshot ? state.resources().values() : update.getRemovedResourcesList()) {
       Resource existing = state.findResource(key.getKind(), key.getName());
-      if (existing != null && existing.getFollowed()) {
+      if (existing != null && (existing.getFollowed() || hasLeaderChanged(existing))) {
         transaction.removeResource(existing);
       }
     }

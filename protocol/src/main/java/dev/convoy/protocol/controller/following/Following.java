@@ -381,6 +381,11 @@ public final class Following {
             resetCatalog(
                 cluster.setLeader(cluster.getName()).clearFailover(),
                 cluster.getUuid() + "-" + state.version()));
+    for (Resource key : state.listResources(Resource.Kind.CREDENTIAL)) {
+      if (key.getFollowed()) {
+        transaction.putResource(key.toBuilder().setWasFollowed(true).build());
+      }
+    }
     markResources(transaction, false);
     // Begins an incarnation, since the current one is the former leader's.
     Completeness.trackLineage(transaction);
