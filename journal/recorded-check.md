@@ -23,6 +23,7 @@ A model tester merged them, and changed the rules below. No second reader has re
 | A join refuses an external version by acknowledged versions, and a repeated one after a change | [The manual's rule](../docs/tail-recovery.md#external-versions-in-a-join) has changed |
 | Values that their own leader replaced with a refused write need no conflict entry | With three leaders, they may never return |
 | `_delete_by_query` is not expected to remove the conflict entries of an id without a document | The manual says so |
+| `_delete_by_query` may count a document that another request deleted, while the index is being deleted | `DeleteByQueryEndpoint` counts each match of a deleted index |
 | An incomplete read with a query on a conflicting field may lack its token's document | The value is not indexed |
 | A scroll may get 404 when retention deletes a generation | [recorded-2](bugs/recorded-2-retention-ends-scroll.md) is open |
 | Without a group, a successor may lack an alias change until the merge, and no client deletes a contended index during a failover | The catalog's changes are then acknowledged by the leader alone |

@@ -143,12 +143,15 @@ class IdHistory:
         end = self.record.get_effect_end(entry)
         is_merged = any(window["start"] <= end for window in windows)
         is_blind = any(window["start"] <= end and entry["start"] <= window["end"] for window in windows)
+        # A match whose index is deleted meanwhile counts as deleted.
+        may_find_nothing = is_blind or any(other["kind"] == "delete_index" and other["start"] <= end
+                                           and entry["start"] <= self.record.get_effect_end(other) for other in self.deletions)
 
         def delete_document(state: State) -> list[State]:
             if entry["kind"] == "delete_index":
                 return [State(version=None if is_merged else 0)]
             version = None if state.version is None or is_merged else state.version + 1
-            return [State(None, version, max(version or 0, state.max_version))] if state.values or is_blind else []
+            return [State(None, version, max(version or 0, state.max_version))] if state.values or may_find_nothing else []
 
         description = f"{entry['kind']} -> {entry['status']} {entry.get('deleted', '')}"
         if entry["status"] == 200 and entry.get("deleted") == 0:

@@ -14,12 +14,12 @@ class CatalogWorkload:
     def __init__(self, recorder: Recorder) -> None:
         self.recorder = recorder
 
-    def send_to_leader(self, method: str, path: str, body: Any = None) -> tuple[Entry, Entry]:
-        return self.recorder.send_request(self.recorder.select_node(self.recorder.leader), method, path, body, timeout=35)
+    def send_to_leader(self, method: str, path: str, body: Any = None, region: str = "") -> tuple[Entry, Entry]:
+        return self.recorder.send_request(self.recorder.select_node(region or self.recorder.leader), method, path, body, timeout=35)
 
-    def send_change(self, method: str, path: str, body: Any = None) -> Entry:
+    def send_change(self, method: str, path: str, body: Any = None, region: str = "") -> Entry:
         with self.recorder.begin_write():
-            return self.send_to_leader(method, path, body)[0]
+            return self.send_to_leader(method, path, body, region)[0]
 
     def change_catalog(self) -> None:
         choice, serial = random.random(), next(self.recorder.serials)
@@ -58,26 +58,28 @@ class CatalogWorkload:
     def recreate_index(self) -> None:
         """Deletes an index under writes, which create it again, and reads the snapshot that the deletion leaves."""
         time.sleep(random.choice([0.2, 2, 4]))
-        target = random.choice(["tmp-0", "tmp-1"])
-        exchange, response = self.send_to_leader("GET", f"/_snapshot/deleted/{target}*")
+        # Each cluster lists only the snapshots of its own deletions.
+        target, region = random.choice(["tmp-0", "tmp-1"]), self.recorder.leader
+        exchange, response = self.send_to_leader("GET", f"/_snapshot/deleted/{target}*", region=region)
         if exchange["status"] != 200:
             return
         known_names = {snapshot["snapshot"] for snapshot in response["snapshots"]}
-        deletion = self.recorder.add_entry("delete_index", target=target, **self.send_change("DELETE", f"/{target}"))
+        deletion = self.recorder.add_entry("delete_index", target=target, **self.send_change("DELETE", f"/{target}", region=region))
         if random.random() < 0.3:
             self.send_change("PUT", f"/{target}")
         for _ in range(6 if deletion["status"] == 200 else 0):
-            snapshots = [snapshot for snapshot in self.send_to_leader("GET", f"/_snapshot/deleted/{target}*")[1].get("snapshots", [])
+            snapshots = [snapshot for snapshot in self.send_to_leader("GET", f"/_snapshot/deleted/{target}*", region=region)[1].get("snapshots", [])
                          if snapshot["snapshot"] not in known_names]
-            if len(snapshots) == 1 and snapshots[0]["state"] == "SUCCESS" and self.read_snapshot(snapshots[0], deletion):
+            if len(snapshots) == 1 and snapshots[0]["state"] == "SUCCESS" and self.read_snapshot(snapshots[0], deletion, region):
                 return
             time.sleep(1)
 
-    def read_snapshot(self, snapshot: Entry, deletion: Entry) -> bool:
+    def read_snapshot(self, snapshot: Entry, deletion: Entry, region: str) -> bool:
         name, path = f"old-{next(self.recorder.serials)}", f"/_snapshot/deleted/{snapshot['snapshot']}"
-        exchange = self.send_change("POST", f"{path}/_restore?wait_for_completion=true&timeout=15s", {"rename_pattern": ".+", "rename_replacement": name})
+        body = {"rename_pattern": ".+", "rename_replacement": name}
+        exchange = self.send_change("POST", f"{path}/_restore?wait_for_completion=true&timeout=15s", body, region)
         is_read = exchange["status"] == 200 and self.read_contents(name, target=deletion["target"], deletion=deletion["number"], snapshot=snapshot)
         self.send_change("DELETE", f"/{name}?purge=true")
         if is_read:
-            self.send_change("DELETE", path)
+            self.send_change("DELETE", path, region=region)
         return is_read
