@@ -25,7 +25,7 @@ A model tester merged them, and changed the rules below. No second reader has re
 | `_delete_by_query` is not expected to remove the conflict entries of an id without a document | The manual says so |
 | `_delete_by_query` may count a document that another request deleted, while the index is being deleted | `DeleteByQueryEndpoint` counts each match of a deleted index |
 | An incomplete read with a query on a conflicting field may lack its token's document | The value is not indexed |
-| A scroll may get 404 when retention deletes a generation | [recorded-2](bugs/recorded-2-retention-ends-scroll.md) is open |
+| A scroll may get 404 when retention deletes a generation | Its query has no time range, so the fix of [recorded-2](bugs/recorded-2-retention-ends-scroll.md) excludes no generation |
 | Without a group, a successor may lack an alias change until the merge, and no client deletes a contended index during a failover | The catalog's changes are then acknowledged by the leader alone |
 | A write to a missing backing index may get 400 or 404, outside the order of its bulk. An update of a missing index may get 404 during a failover | Neither creates its target. The document must have been absent |
 | A 409 of an external version passes on an id with both kinds of write, if an unplanned failover has touched it | Its version is then unknown. Planned failovers leave those ids to the merge workload |
