@@ -39,7 +39,7 @@ final class ExportedKeys {
             "[" + pointer + "] is not available until every node has been upgraded");
       }
     }
-    IndexSettings.checkCapability(
+    IndexSettings.checkRequestedSettings(
         cluster, Settings.flattenIndexSettings(body.at("/template/settings")).getUpdatedMap());
   }
 }

@@ -58,7 +58,7 @@ public final class Indices {
     }
     IndexSettings.validate(request.getSettingsMap());
     IndexSettings.checkResetKeys(request.getResetSettingsList());
-    IndexSettings.checkCapability(transaction.getCluster(), request.getSettingsMap());
+    IndexSettings.checkRequestedSettings(transaction.getCluster(), request.getSettingsMap());
     TemplateContent content =
         (template == null ? TemplateContent.EMPTY : template.composeContent(transaction.getState()))
             .overrideWith(
@@ -254,7 +254,7 @@ public final class Indices {
   public static void updateSettings(Transaction transaction, UpdateIndexSettings request) {
     SettingsChange change = IndexSettings.expandRemovals(request.getChange());
     IndexSettings.validate(change.getUpdatedMap());
-    IndexSettings.checkCapability(transaction.getCluster(), change.getUpdatedMap());
+    IndexSettings.checkRequestedSettings(transaction.getCluster(), change.getUpdatedMap());
 
     List<String> keys =
         Lists.computeUnion(change.getUpdatedMap().keySet(), change.getRemovedList());

@@ -123,6 +123,20 @@ public final class IndexSettings {
     return expanded.build();
   }
 
+  /**
+   * Like {@link #checkCapability}, for settings that a request stores. It also refuses a built-in
+   * policy, which a node of an earlier level loads but reports as missing. A stored template that
+   * names one must still create indices.
+   */
+  public static void checkRequestedSettings(ClusterInfo cluster, Map<String, String> settings) {
+    checkCapability(cluster, settings);
+    String policy = settings.getOrDefault(LIFECYCLE_NAME, "");
+    if (DataRetention.isBuiltIn(policy) && !Capability.EXPORTED_TEMPLATES.isActive(cluster)) {
+      throw Settings.createError(
+          "the built-in policy [%s] is available once every node is upgraded".formatted(policy));
+    }
+  }
+
   /** Refuses the settings that a node of an earlier feature level could not load. */
   public static void checkCapability(ClusterInfo cluster, Map<String, String> settings) {
     for (String key : settings.keySet()) {

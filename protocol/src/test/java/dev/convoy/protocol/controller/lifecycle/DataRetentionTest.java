@@ -4,6 +4,7 @@ import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCata
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.TwoClusterTestCase;
@@ -97,6 +98,20 @@ class DataRetentionTest extends TwoClusterTestCase {
                     "plain",
                     "{'index_patterns':'plain','template':{'lifecycle':{'data_retention':'1d'}}}"))
         .hasMessageContaining("requires a data stream");
+  }
+
+  @Test
+  void builtInPolicyIsRefusedByNameBelowItsFeatureLevel() {
+    String settings = "'settings':{'lifecycle.name':'_retention:1d'}";
+    putTemplate(home, settings);
+    home.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster -> cluster.setFeatureLevel(FeatureLevel.BRANCHES.getNumber())));
+
+    assertThatThrownBy(() -> putTemplate(home, settings)).hasMessageContaining("[_retention:1d]");
+    String first = createRolledOverGeneration(home);
+    assertThat(home.listBackingIndices("events")).hasSize(2).contains(first);
   }
 
   private static void putTemplate(ControllerFixture cluster, String content) {
