@@ -1,14 +1,14 @@
 # connector-4: the listed Java clients get 400 for listed features
 
-Status: open
+Status: fixed
 
-- **Found by** a model tester of clients and connectors.
-- **Kind:** broken promise. **Takes:** plain use. **Promise:** "an option that Java clients spell out with its default is accepted".
-- **Got, with the real clients:**
-  - Elasticsearch 9.5.6, Spring Data and both high-level clients cannot sort by `_geo_distance`. They send the origin as an array of one point, and the high-level ones add `validation_method`.
-  - Both high-level clients: `UpdateRequest.docAsUpsert(true)` (URL parameter `doc_as_upsert`), `forcemerge` (`only_expunge_deletes=false`), `tasks().list` (`group_by`), and `exists` with `storedFields("_none_")` (not in the script).
-  - OpenSearch's also: `createPit` (`allow_partial_pit_creation=false`, and a body) and `SliceBuilder` (`"field": "_id"`).
-  - Spring Data: an entity with `@Alias` cannot create its index (`is_hidden`).
-- **Repeated:** 2 of 2 runs of the script; the high-level calls also 2 of 2 with OpenSearch's client, and all of them pass against OpenSearch 3.5.
-- **Cause:** `SortKey.parseDistance` (read); for the others, the key is missing from the route's or parser's list, as the errors say. **Suggested fix** (not tested): accept these spellings, and add the calls to `ExerciseClient`.
-- **Test.** `system-tests/cases/writes/connector_4_java_clients_get_400_for_listed_features.py`.
+- **Found by** a model tester of clients and connectors. It took only plain use.
+- **How it showed.** No Java client could sort by `_geo_distance`. The high-level clients got 400 for `docAsUpsert`, `forcemerge`, `tasks().list`, `exists` with
+  `storedFields("_none_")`, `createPit` and a slice, and Spring Data for an entity with `@Alias`. Calling the remaining endpoints showed that the high-level clients
+  could not register a repository, or take, list or restore a snapshot either.
+- **Cause.** The clients spell out defaults and repeat the URL in the body. Convoy refuses unknown keys, and no test had made these calls.
+- **Fix.** `ClientDefaults` removes such keys from a body on the receiving node, and a route can accept a parameter with one value (`only_expunge_deletes=false`).
+  Any other value still gets 400. `group_by=none` is implemented, because the client would take the grouped form for an empty list. `_resolve/index` also takes `POST`.
+- **Rejected.** Ignoring unknown keys: an option that is silently dropped gives wrong answers.
+- **Left.** The high-level clients cancel a task with `POST /_tasks/_cancel`, and the clients manage API keys with other bodies. Those would be new endpoints, so `docs/api.md` lists them as unavailable.
+- **Tests.** `system-tests/cases/writes/connector_4_java_clients_get_400_for_listed_features.py`, `ClientDefaultsTest`, and the real clients in `ClientCompatibilityTest` and `TypedClientTest`.

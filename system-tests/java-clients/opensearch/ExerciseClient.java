@@ -48,6 +48,7 @@ class ExerciseClient {
       var deletion =
           new DeleteByQueryRequest(index).setQuery(QueryBuilders.termQuery("depot", "Oslo"));
       checkEqual(5L, client.deleteByQuery(deletion, OPTIONS).getDeleted());
+      ExerciseAdministration.checkEndpoints(client, index);
     }
   }
 

@@ -6,12 +6,17 @@ import org.springframework.dao.DataAccessException;
 import org.springframework.data.annotation.Id;
 import org.springframework.data.annotation.Version;
 import org.springframework.data.domain.PageRequest;
+import org.springframework.data.domain.Sort;
+import org.springframework.data.elasticsearch.annotations.Alias;
 import org.springframework.data.elasticsearch.annotations.Document;
 import org.springframework.data.elasticsearch.annotations.Field;
 import org.springframework.data.elasticsearch.annotations.FieldType;
 import org.springframework.data.elasticsearch.client.ClientConfiguration;
 import org.springframework.data.elasticsearch.client.elc.ElasticsearchClients;
 import org.springframework.data.elasticsearch.client.elc.ElasticsearchTemplate;
+import org.springframework.data.elasticsearch.core.geo.GeoPoint;
+import org.springframework.data.elasticsearch.core.query.GeoDistanceOrder;
+import org.springframework.data.elasticsearch.core.query.Query;
 import org.springframework.data.elasticsearch.repository.ElasticsearchRepository;
 import org.springframework.data.elasticsearch.repository.support.ElasticsearchRepositoryFactory;
 
@@ -24,6 +29,9 @@ public class ExerciseClient {
 
   @Document(indexName = "spring-data-versions")
   public record Status(@Id String id, @Version Long version) {}
+
+  @Document(indexName = "spring-data-depots", aliases = @Alias("spring-data-alias"))
+  public record Depot(@Id String id, GeoPoint location) {}
 
   public interface Shipments extends ElasticsearchRepository<Shipment, String> {
     List<Shipment> findByDepot(String depot);
@@ -58,6 +66,15 @@ public class ExerciseClient {
       checkEqual(
           new Shipment("7", "Bergen"), shipments.findAllById(List.of("7")).iterator().next());
       shipments.deleteById("7");
+
+      template.indexOps(Depot.class).createWithMapping();
+      checkEqual(1, template.indexOps(Depot.class).getAliases("spring-data-alias").size());
+      template.save(
+          new Depot("far", new GeoPoint(70, 20)), new Depot("near", new GeoPoint(60, 10)));
+      template.indexOps(Depot.class).refresh();
+      Query byDistance =
+          Query.findAll().addSort(Sort.by(new GeoDistanceOrder("location", new GeoPoint(59, 10))));
+      checkEqual("near", template.search(byDistance, Depot.class).getSearchHit(0).getId());
 
       template.save(new Status("a", 7L));
       try {

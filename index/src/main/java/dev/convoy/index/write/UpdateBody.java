@@ -51,8 +51,8 @@ public final class UpdateBody {
   }
 
   /**
-   * Returns the {@code if_seq_no} or {@code if_primary_term} in a body, where the high-level Java
-   * clients put them, or null. The primary reports a malformed body.
+   * Returns the text of a body's option, or null. The high-level Java clients put {@code if_seq_no}
+   * and {@code if_primary_term} there. The primary reports a malformed body.
    */
   public static @Nullable String findCondition(byte[] body, int offset, String name) {
     try (JsonParser parser = Json.MAPPER.createParser(body, offset, body.length - offset)) {

@@ -9,7 +9,8 @@ import java.util.stream.Stream;
  * One endpoint.
  *
  * @param pattern a path in which a segment in braces, such as {@code {target}}, is a parameter
- * @param parameters the accepted query parameters, besides those that every route accepts
+ * @param parameters the accepted query parameters, besides those that every route accepts. One of
+ *     the form {@code name=value} is accepted only with that value
  * @param takesBody whether the handler reads the request body
  */
 public record Route(

@@ -160,7 +160,12 @@ public final class Router {
     Map<String, String> parameters = new HashMap<>();
     for (Map.Entry<String, List<String>> parameter : decoder.parameters().entrySet()) {
       String name = parameter.getKey();
-      if (!route.parameters().contains(name) && !COMMON_PARAMETERS.contains(name)) {
+      boolean isAccepted =
+          name.indexOf('=') < 0
+              && (route.parameters().contains(name)
+                  || COMMON_PARAMETERS.contains(name)
+                  || route.parameters().contains(name + "=" + parameter.getValue().getLast()));
+      if (!isAccepted) {
         throw ConvoyException.illegalArgument(
             "request [%s] contains unrecognized parameter: [%s]"
                 .formatted(decoder.rawPath(), name));

@@ -15,6 +15,7 @@ import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.Async;
 import dev.convoy.server.metadata.client.CommandBatches;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.RequiredKeys;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,7 @@ record ApiKeyEndpoints(MetadataService metadata, KeyExpiry expiry) {
 
   void registerRoutes(Router router) {
     router.addWithBody("POST|PUT", PATH, Privilege.ADMIN, Set.of(), this::createKey);
-    router.addSynchronous("GET", PATH, Privilege.ADMIN, Set.of(), _ -> listKeys());
+    router.addSynchronous("GET", PATH, Privilege.ADMIN, Set.of(), this::listKeys);
     router.add("DELETE", PATH + "/{name}", Privilege.ADMIN, Set.of(), this::deleteKey);
   }
 
@@ -61,11 +62,14 @@ record ApiKeyEndpoints(MetadataService metadata, KeyExpiry expiry) {
         .thenApply(_ -> RestResponse.ofJson(response));
   }
 
-  private RestResponse listKeys() {
+  private RestResponse listKeys(RestRequest request) {
     ObjectNode response = Json.MAPPER.createObjectNode();
     ArrayNode keys = response.putArray("api_keys");
     for (Resource resource : metadata.getState().listResources(CREDENTIAL)) {
-      keys.add(describeKey(resource.getName(), Credential.parseStoredJson(resource.getJson())));
+      ObjectNode key =
+          describeKey(resource.getName(), Credential.parseStoredJson(resource.getJson()));
+      RequiredKeys.API_KEY.addTo(key, request);
+      keys.add(key);
     }
     return RestResponse.ofJson(response);
   }

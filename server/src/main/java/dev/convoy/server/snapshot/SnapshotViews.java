@@ -108,6 +108,7 @@ public final class SnapshotViews {
                 operation.getStartMillis(),
                 operation.getCreation().getPolicy())
             .put("state", "IN_PROGRESS")
+            .put("include_global_state", operation.getCreation().getIncludesGlobalState())
             .put("node", operation.getNode());
     view.putObject("shards")
         .put("total", operation.getTotalShardCount())
@@ -209,6 +210,7 @@ public final class SnapshotViews {
     view.put("size_in_bytes", sumSizes(shards.stream()))
         .putObject("shards")
         .put("total", shards.size())
+        .put("failed", 0)
         .put("successful", shards.stream().filter(DetachedIndex.Shard::getIsFinal).count());
     return view;
   }

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
@@ -136,15 +137,11 @@ class ClientCompatibilityTest {
   void servesAJavaProgram(String name) throws Exception {
     Path libraries = JAVA_CLIENTS.resolve(name).resolve("target/lib");
     assumeTrue(Files.exists(libraries), "run mvnw package in java-clients");
-    // The two high-level clients differ only in their package names.
-    boolean isRenamed = name.equals("elasticsearch");
-    String source =
-        Files.readString(
-            JAVA_CLIENTS.resolve(isRenamed ? "opensearch" : name).resolve("ExerciseClient.java"));
-    Path program =
-        Files.writeString(
-            directory.resolve("ExerciseClient.java"),
-            isRenamed ? source.replace("org.opensearch", "org.elasticsearch") : source);
+    // The two high-level clients differ only in their package names and their ExerciseExtensions.
+    if (name.equals("elasticsearch")) {
+      copySources("opensearch", source -> source.replace("org.opensearch", "org.elasticsearch"));
+    }
+    copySources(name, source -> source);
     // Flink loads the job's classes from the class path, so the source launcher does not suffice.
     String classPath =
         Stream.concat(
@@ -164,7 +161,7 @@ class ClientCompatibilityTest {
                     "17",
                     "-cp",
                     classPath,
-                    program.toString()))
+                    directory.resolve("ExerciseClient.java").toString()))
         .isZero();
     runProgram(
         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -177,6 +174,15 @@ class ClientCompatibilityTest {
         rest.baseUrl(),
         name);
     assertThat(countDocuments(rest, name)).isEqualTo(20);
+  }
+
+  private void copySources(String client, UnaryOperator<String> change) throws IOException {
+    try (var sources = Files.newDirectoryStream(JAVA_CLIENTS.resolve(client), "*.java")) {
+      for (Path source : sources) {
+        Files.writeString(
+            directory.resolve(source.getFileName()), change.apply(Files.readString(source)));
+      }
+    }
   }
 
   @ParameterizedTest

@@ -100,17 +100,33 @@ public record SortKey(
   private static SortKey parseDistance(JsonNode body) {
     String field =
         Options.getSingleEntry(
-                DISTANCE, body, "order", "mode", "unit", "distance_type", "ignore_unmapped")
+                DISTANCE,
+                body,
+                "order",
+                "mode",
+                "unit",
+                "distance_type",
+                "ignore_unmapped",
+                "validation_method")
             .getKey();
     Options options = Options.wrap(DISTANCE, body);
     options.getChoice("distance_type", "arc");
+    options.getChoice("validation_method", "strict");
+    // Java clients wrap the origin in an array. One of numbers is itself a point.
+    JsonNode origin = options.require(field);
+    if (origin.isArray() && !origin.isEmpty() && !origin.path(0).isNumber()) {
+      if (origin.size() > 1) {
+        throw Options.createError("[" + DISTANCE + "] takes one point for [" + field + "]");
+      }
+      origin = origin.path(0);
+    }
     return new SortKey(
         field,
         isDescending(options),
         parseMode(options),
         LAST,
         options.getBoolean("ignore_unmapped", false) ? FieldType.GEO_POINT : null,
-        GeoPoint.parse(options.require(field)),
+        GeoPoint.parse(origin),
         GeoQueries.getUnitMeters(options.getString("unit", "m")));
   }
 

@@ -92,7 +92,8 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negat
    * Selects whole shards, so that slices with different snapshots neither overlap nor leave gaps.
    */
   static Query compileSlice(JsonNode body) {
-    Options options = Options.parse("slice", body, "id", "max");
+    Options options = Options.parse("slice", body, "id", "max", "field");
+    options.getChoice("field", "_id");
     int sliceCount = options.getCount("max", 0);
     int sliceId = options.getCount("id", Integer.MAX_VALUE);
     if (sliceCount < 2 || sliceId >= sliceCount) {

@@ -60,7 +60,13 @@ record AllocationEndpoint(MetadataService metadata, CopyClient copies) {
                   if (options.has("shard")
                       ? shard == requestedShard
                       : health.status() != Health.Status.GREEN) {
-                    return formatShard(state, index, shardId, shardReports, health);
+                    return formatShard(
+                        state,
+                        index,
+                        shardId,
+                        shardReports,
+                        health,
+                        options.getBoolean("primary", health.activePrimaries() == 0));
                   }
                 }
               }
@@ -80,12 +86,18 @@ record AllocationEndpoint(MetadataService metadata, CopyClient copies) {
       IndexInfo index,
       ShardId shardId,
       List<CopyReport> reports,
-      Health health) {
+      Health health,
+      boolean isPrimary) {
+    boolean isStarted =
+        isPrimary ? health.activePrimaries() > 0 : health.status() == Health.Status.GREEN;
+    String waitingState = health.unassigned() > 0 ? "unassigned" : "initializing";
     ObjectNode response =
         Json.MAPPER
             .createObjectNode()
             .put("index", index.getName())
             .put("shard", shardId.shard())
+            .put("primary", isPrimary)
+            .put("current_state", isStarted ? "started" : waitingState)
             .put("status", health.status().toString())
             .put("expected_copies", countExpectedCopies(state, index))
             .put("explanation", explainHealth(state, reports, health));
@@ -108,11 +120,17 @@ record AllocationEndpoint(MetadataService metadata, CopyClient copies) {
     for (NodeInfo node : state.nodes().values()) {
       if (node.getHoldsData()) {
         String obstacle = topology.findObstacle(node.getName(), holders, index);
-        decisions
-            .addObject()
-            .put("node_name", node.getName())
-            .put("node_decision", obstacle == null ? "yes" : "no")
-            .put("explanation", obstacle);
+        ObjectNode decision =
+            decisions
+                .addObject()
+                .put("node_id", node.getName())
+                .put("node_name", node.getName())
+                .put("transport_address", node.getTransportAddress())
+                .put("node_decision", obstacle == null ? "yes" : "no")
+                .put("explanation", obstacle);
+        decision.putObject("node_attributes").put("zone", node.getZone());
+        NodeStatisticsEndpoint.addRoles(decision, node);
+        decision.putArray("deciders");
       }
     }
     return RestResponse.ofJson(response);

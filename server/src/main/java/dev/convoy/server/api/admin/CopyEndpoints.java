@@ -70,7 +70,7 @@ final class CopyEndpoints {
         "POST",
         "/_forcemerge|/{target}/_forcemerge",
         Privilege.ADMIN,
-        Route.addParameters(parameters, "max_num_segments", "flush"),
+        Route.addParameters(parameters, "max_num_segments", "flush", "only_expunge_deletes=false"),
         this::mergeSegments);
     router.add("GET", "/_erasure|/{target}/_erasure", Privilege.READ, parameters, this::getErasure);
     router.add(

@@ -14,6 +14,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.lifecycle.RunningTimeEstimator;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.RequiredKeys;
 import dev.convoy.server.rest.TargetResolver;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.node.ObjectNode;
@@ -57,9 +58,11 @@ final class ExplainEndpoint {
               .put("managed", !policy.isEmpty());
       if (!policy.isEmpty()) {
         addAges(index, entry.put("policy", policy));
+        RequiredKeys.MANAGED_INDEX.addTo(entry, request);
       }
       if (problem != null) {
         entry.put("step", "ERROR").putObject("step_info").put("reason", problem);
+        RequiredKeys.LIFECYCLE_ERROR.addTo(entry, request);
       }
     }
     return RestResponse.ofJson(response);

@@ -18,6 +18,7 @@ import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.RequiredKeys;
 import dev.convoy.server.rest.TargetResolver;
 import java.util.List;
 import java.util.Locale;
@@ -78,12 +79,16 @@ final class FollowEndpoints {
             : CompletableFuture.completedFuture(Map.of());
     return lags.readOwnLag(admission, indices)
         .thenCombine(
-            followers, (own, others) -> formatStatistics(state.cluster().getName(), own, others));
+            followers,
+            (own, others) -> formatStatistics(request, state.cluster().getName(), own, others));
   }
 
   /** On a leader, the total is the worst lag of its followers. */
   private static RestResponse formatStatistics(
-      String clusterName, FollowerLags.Report own, Map<String, FollowerLag> followers) {
+      RestRequest request,
+      String clusterName,
+      FollowerLags.Report own,
+      Map<String, FollowerLag> followers) {
     ObjectNode response = Json.MAPPER.createObjectNode();
     FollowerLag.Builder worst = own.computeLag();
     followers.forEach(
@@ -113,12 +118,17 @@ final class FollowEndpoints {
               .put("remote_cluster", index.getFollow().getRemoteCluster())
               .put("status", index.getFollow().getPaused() ? "paused" : "active");
       ArrayNode shards = entry.putArray("shards");
-      indexPrimaries.forEach(copy -> describeShard(shards.addObject(), copy));
+      indexPrimaries.forEach(copy -> describeShard(request, shards.addObject(), copy));
+    }
+    if (request.findParameter("target") == null
+        && request.context().getClientDialect().isJavaClient()) {
+      response.putObject("follow_stats").set("indices", indices);
+      RequiredKeys.FOLLOW_STATISTICS.addTo(response, request);
     }
     return RestResponse.ofJson(response);
   }
 
-  private static void describeShard(ObjectNode entry, CopyReport copy) {
+  private static void describeShard(RestRequest request, ObjectNode entry, CopyReport copy) {
     CopyStatus status = copy.status();
     entry
         .put("shard_id", copy.shardId().shard())
@@ -129,6 +139,15 @@ final class FollowEndpoints {
         .put("leader_global_checkpoint", status.getKnownCommittedEnd() - 1)
         .put("follower_global_checkpoint", status.getAppliedEnd() - 1);
     addLag(entry, new FollowerLags.Report(Freshness.CURRENT, List.of(copy)).computeLag().build());
+    if (request.context().getClientDialect().isJavaClient()) {
+      entry
+          .put("remote_cluster", copy.index().getFollow().getRemoteCluster())
+          .put("leader_index", copy.index().getName())
+          .put("follower_index", copy.index().getName())
+          .put("leader_max_seq_no", status.getKnownCommittedEnd() - 1)
+          .put("follower_max_seq_no", status.getAppliedEnd() - 1);
+      RequiredKeys.FOLLOWING_SHARD.addTo(entry, request);
+    }
   }
 
   private static ObjectNode addLag(ObjectNode entry, FollowerLag lag) {

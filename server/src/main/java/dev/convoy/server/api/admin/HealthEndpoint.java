@@ -145,6 +145,9 @@ final class HealthEndpoint {
               (name, health) -> {
                 IndexInfo index = assessment.getIndex(name);
                 addCounts(indices.putObject(name), health)
+                    .put(
+                        "unassigned_primary_shards",
+                        index.getShardCount() - health.activePrimaries())
                     .put("number_of_shards", index.getShardCount())
                     .put("number_of_replicas", IndexSettings.getReplicaCount(state, index));
               });

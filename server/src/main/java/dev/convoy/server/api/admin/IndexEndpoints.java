@@ -21,6 +21,7 @@ import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.ClientDefaults;
 import dev.convoy.server.rest.MappingSizeLimit;
 import dev.convoy.server.rest.RequestBodies;
 import dev.convoy.server.rest.TargetResolver;
@@ -61,6 +62,7 @@ final class IndexEndpoints {
     request.checkAccess(name);
     checkWaitParameters(request);
     JsonNode body = request.parseBody();
+    ClientDefaults.removeFromIndex(body);
     RequestBodies.checkKeys("create index", body, "settings", "mappings", "aliases");
     UpdateAliases.Builder flags = UpdateAliases.newBuilder();
     body.path("aliases")

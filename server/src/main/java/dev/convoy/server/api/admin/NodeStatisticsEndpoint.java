@@ -11,6 +11,7 @@ import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.rest.RequiredKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -47,19 +48,13 @@ record NodeStatisticsEndpoint(NodeConfig config, NodeStatisticsService statistic
               ObjectNode nodes =
                   response.put("cluster_name", config.clusterName()).putObject("nodes");
               answered.forEach(
-                  report -> describeNode(nodes.putObject(report.node().getName()), report));
+                  report ->
+                      describeNode(request, nodes.putObject(report.node().getName()), report));
               return RestResponse.ofJson(response);
             });
   }
 
-  private static void describeNode(ObjectNode entry, NodeReport report) {
-    NodeInfo node = report.node();
-    NodeStatistics figures = report.statistics();
-    entry
-        .put("timestamp", System.currentTimeMillis())
-        .put("name", node.getName())
-        .put("transport_address", node.getTransportAddress())
-        .put("host", CatEndpoints.getHost(node));
+  static void addRoles(ObjectNode entry, NodeInfo node) {
     ArrayNode roles = entry.putArray("roles");
     if (node.getHoldsData()) {
       roles.add("data");
@@ -67,8 +62,20 @@ record NodeStatisticsEndpoint(NodeConfig config, NodeStatisticsService statistic
     if (node.getRunsController()) {
       roles.add("master");
     }
+  }
+
+  private static void describeNode(RestRequest request, ObjectNode entry, NodeReport report) {
+    NodeInfo node = report.node();
+    NodeStatistics figures = report.statistics();
+    entry
+        .put("timestamp", System.currentTimeMillis())
+        .put("name", node.getName())
+        .put("transport_address", node.getTransportAddress())
+        .put("host", CatEndpoints.getHost(node));
+    addRoles(entry, node);
     entry.putObject("attributes").put("zone", node.getZone());
-    entry.putObject("process").putObject("cpu").put("total_in_millis", figures.getCpuMillis());
+    ObjectNode cpu = entry.putObject("process").putObject("cpu");
+    RequiredKeys.NODE_CPU.addTo(cpu.put("total_in_millis", figures.getCpuMillis()), request);
     entry
         .putObject("jvm")
         .put("uptime_in_millis", figures.getUptimeMillis())

@@ -16,6 +16,8 @@ import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.ClientDefaults;
+import dev.convoy.server.rest.RequiredKeys;
 import dev.convoy.server.snapshot.RepositoryReader;
 import dev.convoy.server.snapshot.SnapshotBodies;
 import dev.convoy.server.snapshot.SnapshotViews;
@@ -59,20 +61,12 @@ final class RepositoryEndpoints {
                 SnapshotCommand.newBuilder()
                     .setDeleteRepository(request.getParameter("repository"))));
     router.add(
-        "POST",
-        REPOSITORY_PATH + "/_cleanup",
-        Privilege.ADMIN,
-        parameters,
-        request ->
-            requests.runRemoval(
-                request,
-                requests.getRepository(request),
-                SnapshotRemoval.newBuilder().setScansAll(true)));
+        "POST", REPOSITORY_PATH + "/_cleanup", Privilege.ADMIN, parameters, this::cleanRepository);
     router.addSynchronous(
         "GET",
         "/_snapshot/_status|" + REPOSITORY_PATH + "/_status",
         Privilege.ADMIN,
-        parameters,
+        Route.addParameters(parameters, "ignore_unavailable=false"),
         this::getRunningSnapshots);
     router.addWithBody(
         "PUT",
@@ -103,7 +97,7 @@ final class RepositoryEndpoints {
     SnapshotRepository repository =
         SnapshotRepository.newBuilder()
             .setName(request.getParameter("repository"))
-            .setLocation(SnapshotBodies.parseLocation(request.parseBody()))
+            .setLocation(SnapshotBodies.parseLocation(ClientDefaults.parseRepositoryBody(request)))
             .build();
     CompletableFuture<?> verification =
         request.getBoolean("verify", true)
@@ -122,12 +116,30 @@ final class RepositoryEndpoints {
     return listing;
   }
 
+  private CompletableFuture<RestResponse> cleanRepository(RestRequest request) {
+    ObjectNode response = Json.MAPPER.createObjectNode().put("acknowledged", true);
+    RequiredKeys.CLEANUP.addTo(response, request);
+    return requests
+        .runRemoval(
+            request,
+            requests.getRepository(request),
+            SnapshotRemoval.newBuilder().setScansAll(true))
+        .thenApply(_ -> RestResponse.ofJson(response));
+  }
+
   private RestResponse getRepositories(RestRequest request) {
     ObjectNode response = Json.MAPPER.createObjectNode();
     selectRepositories(request)
         .forEach(
             repository ->
                 response.set(repository.getName(), SnapshotViews.describeRepository(repository)));
+    // The high-level clients reject any other key. Unlike low-level ones, they always send a
+    // timeout.
+    if (request.context().getClientDialect().isHighLevel()
+        && CatalogEndpoints.TIMEOUT_PARAMETERS.stream()
+            .anyMatch(request.parameters()::containsKey)) {
+      response.forEach(view -> ((ObjectNode) view).retain("type", "settings"));
+    }
     return RestResponse.ofJson(response);
   }
 
@@ -136,7 +148,12 @@ final class RepositoryEndpoints {
     ArrayNode entries = response.putArray("snapshots");
     selectRepositories(request).stream()
         .filter(repository -> repository.getOperation().hasCreation())
-        .forEach(repository -> entries.add(SnapshotViews.describeCreation(repository)));
+        .map(SnapshotViews::describeCreation)
+        .forEach(
+            view -> {
+              RequiredKeys.convertToStatus(view, request);
+              entries.add(view);
+            });
     return RestResponse.ofJson(response);
   }
 
@@ -151,7 +168,9 @@ final class RepositoryEndpoints {
           .forEach(
               (name, policy) -> {
                 if (names.selects(name)) {
-                  response.set(name, SnapshotViews.describePolicy(state, policy));
+                  ObjectNode view = SnapshotViews.describePolicy(state, policy);
+                  RequiredKeys.SNAPSHOT_POLICY.addTo(view, request);
+                  response.set(name, view);
                 }
               });
     }

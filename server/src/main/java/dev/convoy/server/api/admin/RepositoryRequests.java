@@ -12,7 +12,6 @@ import dev.convoy.model.proto.SnapshotRepository;
 import dev.convoy.model.proto.StartOperation;
 import dev.convoy.protocol.snapshot.Repositories;
 import dev.convoy.server.http.RestRequest;
-import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.metadata.client.CatalogBarrier;
 import dev.convoy.server.metadata.client.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -121,7 +120,7 @@ final class RepositoryRequests {
   }
 
   /** Runs a removal, and answers once its objects are deleted. */
-  CompletableFuture<RestResponse> runRemoval(
+  CompletableFuture<?> runRemoval(
       RestRequest request, SnapshotRepository repository, SnapshotRemoval.Builder removal) {
     var _ = request.getDuration("timeout", COMPLETION_TIMEOUT);
     StartOperation operation = describeOperation(repository).setRemoval(removal).build();
@@ -140,7 +139,6 @@ final class RepositoryRequests {
                     request,
                     repository.getName(),
                     isAbort ? runningId : operation.getId(),
-                    /* failsIfAbandoned= */ false))
-        .thenApply(_ -> RestResponse.ofAcknowledgement());
+                    /* failsIfAbandoned= */ false));
   }
 }

@@ -30,6 +30,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.CatalogBarrier;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.ClientDefaults;
 import dev.convoy.server.snapshot.RestoreOptions;
 import dev.convoy.server.snapshot.SnapshotViews;
 import java.time.Duration;
@@ -76,7 +77,7 @@ final class RestoreEndpoints {
   }
 
   private CompletableFuture<RestResponse> restoreSnapshot(RestRequest request) {
-    RestoreOptions options = RestoreOptions.parse(request.parseBody());
+    RestoreOptions options = RestoreOptions.parse(ClientDefaults.parseSnapshotBody(request));
     boolean waitsForCompletion = request.getBoolean("wait_for_completion", false);
     Duration timeout = request.getDuration("timeout", RepositoryRequests.COMPLETION_TIMEOUT);
     return (SnapshotEndpoints.namesDeletedIndices(request)

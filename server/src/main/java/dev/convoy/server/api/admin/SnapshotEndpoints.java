@@ -29,6 +29,8 @@ import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.ClientDefaults;
+import dev.convoy.server.rest.RequiredKeys;
 import dev.convoy.server.snapshot.IndexSelection;
 import dev.convoy.server.snapshot.RepositoryReader;
 import dev.convoy.server.snapshot.SnapshotBodies;
@@ -36,6 +38,7 @@ import dev.convoy.server.snapshot.SnapshotViews;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,7 +75,7 @@ final class SnapshotEndpoints {
         "GET",
         PATH + "|" + PATH + "/_status",
         Privilege.ADMIN,
-        Route.addParameters(parameters, "index_names"),
+        Route.addParameters(parameters, "index_names", "ignore_unavailable=false", "verbose=true"),
         request ->
             namesDeletedIndices(request) ? getDeletedSnapshots(request) : getSnapshots(request));
     router.add("DELETE", PATH, Privilege.ADMIN, parameters, this::deleteSnapshots);
@@ -104,7 +107,8 @@ final class SnapshotEndpoints {
   private CompletableFuture<RestResponse> createSnapshot(RestRequest request) {
     SnapshotRepository repository = requests.getRepository(request);
     SnapshotCreation creation =
-        SnapshotBodies.parseCreation(request.getParameter("snapshot"), request.parseBody());
+        SnapshotBodies.parseCreation(
+            request.getParameter("snapshot"), ClientDefaults.parseSnapshotBody(request));
     boolean waitsForCompletion = request.getBoolean("wait_for_completion", false);
     var _ = request.getDuration("timeout", RepositoryRequests.COMPLETION_TIMEOUT);
     StartOperation operation =
@@ -241,7 +245,9 @@ final class SnapshotEndpoints {
               Repositories.checkNotRestoring(metadata.getState(), repository, entries);
               SnapshotRemoval.Builder removal = SnapshotRemoval.newBuilder();
               entries.forEach(entry -> removal.addSnapshotIds(entry.getId()));
-              return requests.runRemoval(request, repository, removal);
+              return requests
+                  .runRemoval(request, repository, removal)
+                  .thenApply(_ -> RestResponse.ofAcknowledgement());
             });
   }
 
@@ -307,8 +313,18 @@ final class SnapshotEndpoints {
         json -> {
           json.writeStartObject();
           json.writeArrayPropertyStart("snapshots");
-          views.forEach(json::writePOJO);
+          int count = 0;
+          for (Iterator<ObjectNode> remaining = views.iterator(); remaining.hasNext(); count++) {
+            ObjectNode view = remaining.next();
+            RequiredKeys.SNAPSHOT.addTo(view, request);
+            if (request.route().pattern().endsWith("/_status")) {
+              RequiredKeys.convertToStatus(view, request);
+            }
+            json.writePOJO(view);
+          }
           json.writeEndArray();
+          json.writeNumberProperty("total", count);
+          json.writeNumberProperty("remaining", 0);
           if (!failures.isEmpty()) {
             json.writePOJOProperty("failures", failures);
           }

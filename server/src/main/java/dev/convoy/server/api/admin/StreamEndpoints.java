@@ -21,6 +21,7 @@ import dev.convoy.server.admin.Health;
 import dev.convoy.server.admin.HealthMonitor;
 import dev.convoy.server.admin.HealthMonitor.Assessment;
 import dev.convoy.server.api.catalog.CatalogEndpoints;
+import dev.convoy.server.http.ClientDialect;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -111,8 +112,21 @@ final class StreamEndpoints {
               ObjectNode response = Json.MAPPER.createObjectNode();
               ArrayNode entries = response.putArray("data_streams");
               streams.forEach(stream -> describeStream(entries.addObject(), stream, assessment));
+              entries.forEach(entry -> removeUnknownKeys((ObjectNode) entry, request));
               return RestResponse.ofJson(response);
             });
+  }
+
+  /** The high-level clients reject a key of a stream that is newer than they are. */
+  private static void removeUnknownKeys(ObjectNode stream, RestRequest request) {
+    ClientDialect dialect = request.context().getClientDialect();
+    if (dialect.isHighLevel()) {
+      stream.remove(
+          List.of("prefer_ilm", "next_generation_managed_by", "rollover_on_write", "settings"));
+    }
+    if (dialect == ClientDialect.OPENSEARCH_HIGH_LEVEL) {
+      stream.remove(List.of("ilm_policy", "hidden", "replicated"));
+    }
   }
 
   private static void describeStream(ObjectNode entry, StreamInfo stream, Assessment assessment) {

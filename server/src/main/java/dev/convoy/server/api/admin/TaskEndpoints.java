@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Lists and cancels the running searches of all nodes. */
@@ -29,7 +30,13 @@ record TaskEndpoints(MetadataService metadata, SearchTasks tasks) {
 
   void registerRoutes(Router router) {
     // A description shows the query of another key.
-    router.add("GET", "/_tasks", Privilege.ADMIN, Set.of("detailed", "actions"), this::listTasks);
+    router.add(
+        "GET",
+        "/_tasks",
+        Privilege.ADMIN,
+        Set.of(
+            "detailed", "actions", "group_by=nodes", "group_by=none", "wait_for_completion=false"),
+        this::listTasks);
     router.add("POST", "/_tasks/{task_id}/_cancel", Privilege.ADMIN, Set.of(), this::cancelTask);
   }
 
@@ -70,6 +77,11 @@ record TaskEndpoints(MetadataService metadata, SearchTasks tasks) {
                                     .anyMatch(
                                         action -> Wildcards.matches(action, task.getAction())))
                     .forEach(task -> addTask(response, node, task, isDetailed));
+              }
+              if (request.getParameter("group_by", "nodes").equals("none")) {
+                ArrayNode ungrouped = response.putArray("tasks");
+                response.path("nodes").forEach(node -> node.path("tasks").forEach(ungrouped::add));
+                response.remove("nodes");
               }
               return RestResponse.ofJson(response);
             });

@@ -20,6 +20,7 @@ import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.ClientDefaults;
 import dev.convoy.server.rest.RequestBodies;
 import dev.convoy.server.rest.TargetResolver;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ public final class AliasEndpoints {
         Route.addParameters(parameters, "local"),
         this::getAliases);
     router.addSynchronous(
-        "GET", "/_resolve/index/{target}", Privilege.READ, parameters, this::resolveNames);
+        "GET|POST", "/_resolve/index/{target}", Privilege.READ, parameters, this::resolveNames);
     router.addWithBody("POST", "/_aliases", Privilege.ADMIN, parameters, this::runActions);
     router.addWithBody(
         "PUT|POST|DELETE",
@@ -176,7 +177,7 @@ public final class AliasEndpoints {
   }
 
   private CompletableFuture<RestResponse> changeAlias(RestRequest request) {
-    JsonNode options = request.parseBody();
+    JsonNode options = ClientDefaults.removeFromAlias(request.parseBody());
     RequestBodies.checkKeys("alias", options, WRITE_FLAG);
     List<String> aliases = request.getList("name");
 
@@ -198,7 +199,7 @@ public final class AliasEndpoints {
             "an alias action must be [add] or [remove] but has the keys " + action.propertyNames());
       }
       for (String type : action.propertyNames()) {
-        JsonNode fields = action.get(type);
+        JsonNode fields = ClientDefaults.removeFromAlias(action.get(type));
         RequestBodies.checkKeys(type, fields, "index", "indices", "alias", "aliases", WRITE_FLAG);
         List<String> aliases = readNames(fields, "alias", "aliases");
         allAliases.addAll(aliases);

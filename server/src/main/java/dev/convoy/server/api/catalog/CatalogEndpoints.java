@@ -19,6 +19,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.CommandBatches;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.ClientDefaults;
 import dev.convoy.server.rest.MappingSizeLimit;
 import dev.convoy.server.rest.RequestBodies;
 import dev.convoy.server.rest.SettingsFormat;
@@ -158,7 +159,9 @@ public final class CatalogEndpoints {
     PutMapping.Builder change =
         PutMapping.newBuilder()
             .addAllIndexUuids(TargetResolver.resolveUuids(metadata.getState(), request))
-            .setMappingJson(MappingSizeLimit.checkMapping(request.parseBody()).toString());
+            .setMappingJson(
+                MappingSizeLimit.checkMapping(ClientDefaults.removeFromMapping(request.parseBody()))
+                    .toString());
     return submitCommands(metadata, List.of(Command.newBuilder().setPutMapping(change)));
   }
 

@@ -14,6 +14,7 @@ import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.RequiredKeys;
 import dev.convoy.server.rest.TargetResolver;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +64,9 @@ public final class MaintenanceEndpoints {
   private RestResponse getPolicies(RestRequest request) {
     ObjectNode response = Json.MAPPER.createObjectNode();
     for (Resource policy : resources.loadResources(request, Resource.Kind.LIFECYCLE_POLICY)) {
-      response.set(policy.getName(), Json.MAPPER.readTree(policy.getJson()));
+      ObjectNode view = Json.MAPPER.readValue(policy.getJson(), ObjectNode.class);
+      RequiredKeys.LIFECYCLE_POLICY.addTo(view, request);
+      response.set(policy.getName(), view);
     }
     return RestResponse.ofJson(response);
   }

@@ -16,7 +16,9 @@ import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.client.MetadataService;
+import dev.convoy.server.rest.ClientDefaults;
 import dev.convoy.server.rest.MappingSizeLimit;
+import dev.convoy.server.rest.RequiredKeys;
 import dev.convoy.server.rest.SettingsFormat;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -123,6 +125,7 @@ public final class ResourceEndpoints {
     Resource key =
         Resource.newBuilder().setKind(kind).setName(request.getParameter("name")).build();
     ObjectNode body = request.parseBody();
+    ClientDefaults.removeFromIndex(body.path("template"));
     MappingSizeLimit.checkMapping(body.at("/template/mappings"));
     List<Command.Builder> commands = new ArrayList<>();
     if (request.getBoolean("create", false)) {
@@ -165,6 +168,7 @@ public final class ResourceEndpoints {
       ObjectNode pattern = entries.addObject().put("name", resource.getName()).putObject("pattern");
       pattern.put("active", true).putArray("leader_index_exclusion_patterns");
       pattern.setAll(Json.MAPPER.readValue(resource.getJson(), ObjectNode.class));
+      RequiredKeys.AUTO_FOLLOW_PATTERN.addTo(pattern, request);
     }
     return RestResponse.ofJson(response);
   }

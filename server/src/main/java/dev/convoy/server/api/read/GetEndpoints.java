@@ -85,7 +85,7 @@ record GetEndpoints(ReadCoordinator coordinator) {
     routes.addWithoutBody(
         "GET",
         "/{target}/_doc/{id}",
-        PARAMETERS,
+        Route.addParameters(PARAMETERS, "stored_fields=_none_"),
         request -> getOne(request, GetEndpoints::renderDocument));
     routes.addWithoutBody(
         "GET",

@@ -98,7 +98,7 @@ final class WriteEndpoints {
         "POST",
         "/{target}/_update/{id}",
         Privilege.WRITE,
-        Route.addParameters(conditional, "retry_on_conflict"),
+        Route.addParameters(conditional, "retry_on_conflict", "doc_as_upsert"),
         request -> writeDocument(request, WriteItem.Type.UPDATE));
     router.add(
         "DELETE",
@@ -171,6 +171,13 @@ final class WriteEndpoints {
       throw new ConvoyException(ErrorCode.PARSE, "request body is required");
     }
     int sourceOffset = ByteOrderMark.skipMark(request.body(), 0, sourceLength);
+    // The high-level clients repeat the body's option in the URL. Only the body reaches the shard.
+    if (request.getBoolean("doc_as_upsert", false)
+        && !"true"
+            .equals(UpdateBody.findCondition(request.body(), sourceOffset, "doc_as_upsert"))) {
+      throw ConvoyException.illegalArgument(
+          "parameter [doc_as_upsert] must also be set in the body");
+    }
     var write =
         new WriteItem(
                 type,

@@ -138,7 +138,9 @@ public final class SearchParameters {
 
   /** Returns the {@code _source} option that the query parameters describe. */
   public static JsonNode buildSourceOption(RestRequest request) {
-    String source = request.getParameter("_source", "true");
+    String source =
+        request.getParameter(
+            "_source", request.findParameter("stored_fields") == null ? "true" : "false");
     if (source.equals("false")) {
       return BooleanNode.FALSE;
     }

@@ -26,6 +26,7 @@ import dev.convoy.server.read.local.Pin;
 import dev.convoy.server.read.local.PinRead;
 import dev.convoy.server.read.local.PointInTime;
 import dev.convoy.server.read.local.Preference;
+import dev.convoy.server.rest.ClientDefaults;
 import dev.convoy.server.rest.TargetResolver;
 import dev.convoy.transport.Action;
 import java.time.Duration;
@@ -73,7 +74,8 @@ public record PointInTimeService(ReadCoordinator coordinator, RemoteReader remot
     routes.add(
         "POST",
         "/{target}/_search/point_in_time|/{target}/_pit",
-        Route.addParameters(SearchParameters.TARGET_PARAMETERS, "keep_alive"),
+        Route.addParameters(
+            SearchParameters.TARGET_PARAMETERS, "keep_alive", "allow_partial_pit_creation"),
         this::handleOpen);
     routes.add("DELETE", "/_search/point_in_time|/_pit", Set.of(), this::handleClose);
   }
@@ -182,7 +184,8 @@ public record PointInTimeService(ReadCoordinator coordinator, RemoteReader remot
   }
 
   private CompletableFuture<RestResponse> handleOpen(RestRequest request) {
-    Options.parse("point in time", request.parseBody());
+    // A point in time is whole or fails, whatever [allow_partial_pit_creation] permits.
+    Options.parse("point in time", ClientDefaults.parsePointInTimeBody(request));
     return open(request, request.getDuration("keep_alive", Duration.ZERO), false)
         .thenApply(
             read ->
