@@ -59,6 +59,7 @@ final class FailoverHost {
     boolean wasPromoting = agent.isPromoting();
     agent.recordWriteAbility(
         process.writeTargets.canWrite(process.isCommitting(), loop.getNanoTime()),
+        process.isCommitting(),
         loop.getNanoTime());
     var requests =
         process.controller.compute(

@@ -101,9 +101,12 @@ public final class FailoverAgent {
     }
   }
 
-  /** Records whether some shard that new documents go to has the nodes and disks to take them. */
-  public void recordWriteAbility(boolean canWrite, long nowNanos) {
-    ability.recordCheck(canWrite, nowNanos);
+  /**
+   * Records whether some shard that new documents go to has the nodes and disks to take them, and
+   * whether a commit of this controller is outstanding.
+   */
+  public void recordWriteAbility(boolean canWrite, boolean awaitsCommit, long nowNanos) {
+    ability.recordCheck(canWrite, awaitsCommit, nowNanos);
   }
 
   /** Returns whether this leader lets its lease expire, because only another member can write. */

@@ -33,6 +33,7 @@ final class WriteAbility {
 
   private final Set<String> ableSuccessors = new HashSet<>();
   private boolean canWrite = true;
+  private boolean awaitsCommit;
   private long changedAtNanos;
   private boolean isYielding;
   private long yieldedAtNanos;
@@ -43,7 +44,8 @@ final class WriteAbility {
     yieldedAtNanos = nowNanos;
   }
 
-  void recordCheck(boolean canWrite, long nowNanos) {
+  void recordCheck(boolean canWrite, boolean awaitsCommit, long nowNanos) {
+    this.awaitsCommit = awaitsCommit;
     if (canWrite != this.canWrite) {
       this.canWrite = canWrite;
       changedAtNanos = nowNanos;
@@ -104,7 +106,9 @@ final class WriteAbility {
   private boolean hasElectableSuccessor(ClusterInfo cluster, Peers peers) {
     List<String> reachable =
         Members.listGrantors(cluster).stream().filter(peers::hasAnsweredLastRequest).toList();
-    return reachable.size() >= cluster.getFailover().getGroupCount() / 2
+    // The leader's own vote needs a commit.
+    int voteCount = reachable.size() + (awaitsCommit ? 0 : 1);
+    return voteCount > cluster.getFailover().getGroupCount() / 2
         && reachable.stream().anyMatch(ableSuccessors::contains);
   }
 }

@@ -672,7 +672,7 @@ class FailoverAgentTest {
     }
 
     void tick() {
-      agent.recordWriteAbility(canWrite, getNanos());
+      agent.recordWriteAbility(canWrite, /* awaitsCommit= */ false, getNanos());
       commit(transaction -> agent.tick(transaction, getNanos(), () -> isBehind))
           .orElse(List.of())
           .forEach(this::send);

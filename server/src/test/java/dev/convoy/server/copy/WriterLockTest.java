@@ -2,6 +2,7 @@ package dev.convoy.server.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,8 @@ class WriterLockTest {
   }
 
   private CompletableFuture<?> lockOnAnotherThread() {
-    return CompletableFuture.supplyAsync(lock::lockOrDefer).join();
+    return CompletableFuture.supplyAsync(() -> Optional.ofNullable(lock.lockOrDefer()))
+        .join()
+        .orElse(null);
   }
 }

@@ -170,7 +170,7 @@ final class FailoverDriver implements Closeable {
   }
 
   private void runAgent(Controller controller, boolean awaitsCommit) {
-    getAgent().recordWriteAbility(surveyor.canWrite(awaitsCommit), System.nanoTime());
+    getAgent().recordWriteAbility(surveyor.canWrite(awaitsCommit), awaitsCommit, System.nanoTime());
     boolean wasYielding = getAgent().isYielding();
     resumedAtNanos = suspensions.getResumedAtNanos();
     getAgent().recordResumption(resumedAtNanos);
