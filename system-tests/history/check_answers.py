@@ -55,6 +55,7 @@ class WriterProcess(multiprocessing.Process):
         super().__init__(name=name, daemon=True)
         self.nodes, self.record_path, self.step_lock = nodes, record_directory / f"{name}.jsonl", multiprocessing.Lock()
         self.suspend_event, self.stop_event, self.restore_event, self.created_event = (multiprocessing.Event() for _ in range(4))
+        self.write_count = multiprocessing.Value("i", 0)
 
     def create_target(self, writer, is_extended):
         for node in self.nodes:
@@ -82,6 +83,7 @@ class WriterProcess(multiprocessing.Process):
                             self.restore_event.clear()
                             writer.handle_restore()
                         writer.send_write()
+                        self.write_count.value = writer.write_count
                         writer.send_searches()
             for node in self.nodes:
                 wait_until(lambda node=node: writer.read_all_documents(node) is not None, RECOVERY_TIMEOUT_SECONDS,
@@ -176,6 +178,10 @@ def record_history(arguments):
                           + ("restore_region",) * 3 * (arguments.regions == 3) + INDEX_FAULTS)
         try:
             schedule.inject_faults(arguments.faults or default_faults, arguments.seconds)
+            for writer in writers:
+                min_count = max(MIN_WRITE_COUNT, writer.write_count.value + 1)
+                wait_until(lambda writer=writer, min_count=min_count: writer.write_count.value >= min_count, RECOVERY_TIMEOUT_SECONDS,
+                           f"{writer.name} has recorded {min_count} writes")
         finally:
             for writer in writers:
                 writer.stop_event.set()

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Lets two leaders give one field every pair of mappings, and checks that the merge keeps each document on every copy.
 
+Searches must be incomplete until the unindexed values are accepted.
 The answers of both regions must be equal, and stay so after a restart, a flush and a compaction.
 With --old-follower, the former leader runs $CONVOY_LEVEL_3_RELEASE.
 Exit status: 0 if all holds, 1 on a violation, 2 on a setup error.
@@ -112,6 +113,11 @@ def check_merge(cluster: Cluster) -> tuple[bool, str]:
     sources |= write_documents(east, 1)
     cluster.run_command("heal")
     wait_until(lambda: is_reconciled(east), TIMEOUT_SECONDS, "east has merged the tail")
+    for target in TARGETS:
+        search = {"query": {"exists": {"field": "f_keyword_long"}}}
+        if not call_api(east, "POST", f"/{target}/_search?size=0", search)["_freshness"]["incomplete"]:
+            violations.append(f"a search of {target} is complete, although the merge could not index the values that it reads")
+    call_api(east, "POST", "/_failover/accept_loss?unindexed_values=true")
     expected = read_answers(east, sources, violations)
 
     def compare_answers(step: str) -> None:

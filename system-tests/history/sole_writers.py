@@ -23,7 +23,7 @@ class SoleWriter:
         self.properties = {**BASIC_PROPERTIES, **(EXTENDED_PROPERTIES if is_extended else {})}
         self.generator, self.serials, self.max_serial = SearchGenerator(is_extended), itertools.count(1), 1
         self.node, self.repeated_searches, self.document_count = nodes[0], [], 0
-        self.token, self.token_serials = None, []
+        self.token, self.token_serials, self.write_count = None, [], 0
 
     def create_index_body(self):
         settings = {"number_of_shards": random.choice([1, 1, 2]), "index.compaction.seal_delay": random.choice(["3s", "20s"]),
@@ -36,6 +36,7 @@ class SoleWriter:
 
     def add_entry(self, **entry):
         self.record_file.write(json.dumps(entry) + "\n")
+        self.write_count += entry["kind"] == "write"
 
     def format_source(self, serial, timestamp_serial):
         return {name: value for name, value in create_source(serial, timestamp_serial).items() if name in self.properties}

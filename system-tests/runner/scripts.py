@@ -4,6 +4,7 @@ import dataclasses
 import enum
 import pathlib
 import re
+import shutil
 import sys
 
 from .build import RELEASE_COMMITS, build_release
@@ -17,6 +18,12 @@ RACY_MARKER = "This case depends on timing."
 # These scripts depend on the speed or the memory use of fully compiled code.
 PLAIN_JVM_DIRECTORIES = ("memory", "overload", "stalls")
 HISTORY_ARGUMENTS = {
+    "check_answers": "{record_directory} --regions 3 --nodes 1 --seconds 0 --seed 1 --faults failover",
+    "check_generations": "--regions 3 --nodes 1 --seconds 0 --seed 1 --faults failover",
+    "check_mapping_conflicts": "",
+    "check_snapshots": "--regions 1 --nodes 3 --seconds 25 --seed 1",
+    "check_split_catalog": "--names 30 --rounds 1 --seed 1",
+    "check_split_retention": "--names 30 --rounds 1 --seed 1",
     "check_power_loss": "--nodes 1 --seconds 40 --seed 1",
     "check_linearizability": "{record} --regions 3 --nodes 1 --threads 6 --seconds 0 --seed 1 --faults failover --plant",
 }
@@ -125,7 +132,10 @@ class HistoryJob(Job):
         self.name, self.program, self.installation = f"history.{program}", program, installation
 
     def run(self, context: JobContext) -> list[Result]:
-        arguments = [argument.format(record=context.log_path.with_suffix(".jsonl")) for argument in HISTORY_ARGUMENTS[self.program].split()]
+        record_directory = context.log_path.with_suffix(".record")
+        shutil.rmtree(record_directory, ignore_errors=True)
+        arguments = [argument.format(record=context.log_path.with_suffix(".jsonl"), record_directory=record_directory)
+                     for argument in HISTORY_ARGUMENTS[self.program].split()]
         command = [sys.executable, ROOT_DIRECTORY / f"system-tests/history/{self.program}.py", *arguments]
         environment = create_environment(self.installation.fast_launcher, context)
         outcome, verdict = parse_verdict(*context.run_process(command, ROOT_DIRECTORY, environment, TIMEOUT_SECONDS))
