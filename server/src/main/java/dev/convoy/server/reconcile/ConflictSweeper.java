@@ -55,11 +55,11 @@ final class ConflictSweeper {
       sweeps.put(shardId, sweep);
     }
     List<Conflict> erased = new ArrayList<>();
-    Exception firstFailure = null;
+    Throwable firstFailure = null;
     for (ConflictErasure erasure : sweep.erasures) {
       try {
         erased.addAll(host.computeResult(erasure::findErasedEntries));
-      } catch (IOException | RuntimeException failure) {
+      } catch (IOException | RuntimeException | InternalError failure) {
         firstFailure = requireNonNullElse(firstFailure, failure);
       }
     }

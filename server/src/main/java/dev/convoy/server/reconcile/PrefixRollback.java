@@ -98,7 +98,7 @@ public record PrefixRollback(EngineResources resources, Transport transport) {
             }
             buildStep.accept(rollback);
             return true;
-          } catch (IOException | RuntimeException failure) {
+          } catch (IOException | RuntimeException | InternalError failure) {
             if (Corruption.isCauseOf(failure)) {
               return false;
             }

@@ -119,7 +119,7 @@ public final class Reconciler implements Closeable {
       return BlockingMergeHost.isLargePage(page) && !request.getAcceptsLargePage()
           ? TailResponse.newBuilder().setIsLargePage(true).build()
           : ResponseCompression.compressTail(page);
-    } catch (IOException | RuntimeException failure) {
+    } catch (IOException | RuntimeException | InternalError failure) {
       if (copy == null || failure instanceof ConvoyException) {
         throw failure;
       }

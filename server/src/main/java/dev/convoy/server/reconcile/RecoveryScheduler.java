@@ -121,7 +121,7 @@ final class RecoveryScheduler {
             host.acquirePagePermit();
           }
           host.runAttempt(() -> recovery.startAttempt(() -> {}));
-        } catch (IOException | RuntimeException failure) {
+        } catch (IOException | RuntimeException | InternalError failure) {
           LOGGER
               .atLevel(attemptCount % ATTEMPTS_PER_WARNING == 0 ? Level.WARN : Level.DEBUG)
               .log(

@@ -185,7 +185,7 @@ final class CompactionScheduler implements AutoCloseable {
         } else {
           return RunningTime.getMillis(context.metadata.getState().cluster()) + 1;
         }
-      } catch (IOException | RuntimeException failure) {
+      } catch (IOException | RuntimeException | InternalError failure) {
         LOGGER
             .atLevel(failureCount == MAX_BACKOFF_DOUBLINGS ? Level.WARN : Level.DEBUG)
             .log(

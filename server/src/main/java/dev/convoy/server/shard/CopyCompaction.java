@@ -153,7 +153,7 @@ final class CopyCompaction {
               ? blocker.name().toLowerCase(Locale.ROOT)
               : "";
       return step;
-    } catch (IOException | RuntimeException failure) {
+    } catch (IOException | RuntimeException | InternalError failure) {
       isProgressing = false;
       obstacle = failure.toString();
       throw failure;

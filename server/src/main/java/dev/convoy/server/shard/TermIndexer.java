@@ -38,7 +38,7 @@ final class TermIndexer implements Closeable {
   private void runMaintenance() {
     try {
       directory.runMaintenance(System.nanoTime());
-    } catch (IOException | RuntimeException failure) {
+    } catch (IOException | RuntimeException | InternalError failure) {
       if (!thread.isShutdown()) {
         LOGGER.warn("cannot update the term directory: {}", failure.toString());
       }

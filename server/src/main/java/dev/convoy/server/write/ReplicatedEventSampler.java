@@ -82,7 +82,7 @@ record ReplicatedEventSampler(
                 items.subList(start, end)));
       }
       warmUp.offerWrites(writes);
-    } catch (IOException | RuntimeException failure) {
+    } catch (IOException | RuntimeException | InternalError failure) {
       LOGGER.debug("the warm-up skips shard {}", copy.getShardId(), failure);
     }
   }

@@ -462,6 +462,35 @@ class DataNodeTest {
     await().atMost(TIMEOUT).until(() -> Files.notExists(download));
   }
 
+  /** The JVM can deliver the fault of a mapped page at any later point of the step that read it. */
+  @Test
+  void compactionIsRetriedAfterAReadFault(@TempDir Path directory) throws IOException {
+    var collectionCount = new AtomicInteger();
+    commitStore =
+        (CommitStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {CommitStore.class},
+                (_, method, _) ->
+                    switch (method.getName()) {
+                      case "getPacer" -> new TransferPacer();
+                      case "collectGarbage" -> {
+                        collectionCount.incrementAndGet();
+                        throw new InternalError("a fault occurred in an unsafe memory access");
+                      }
+                      default -> new CompletableFuture<StoredCommit>();
+                    });
+    startShard(directory);
+
+    updatePlacement(
+        placement ->
+            placement
+                .setRetainsObjects(true)
+                .setRetainedSinceMillis(-Duration.ofDays(365).toMillis()));
+
+    await().atMost(TIMEOUT).until(() -> collectionCount.get() >= 2);
+  }
+
   private void updatePlacement(UnaryOperator<ShardPlacement.Builder> change) {
     ShardPlacement placement = metadata.getState().shards().get(SHARD_ID);
     metadata.applyDelta(MetadataDelta.newBuilder().addShards(change.apply(placement.toBuilder())));
