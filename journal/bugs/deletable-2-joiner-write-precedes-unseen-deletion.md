@@ -9,3 +9,5 @@ Status: dismissed
   catalog.md now says that "earlier" does not depend on the clocks.
 - **Correction.** `LocalDataChecker` took a joiner's write to enter the catalog only at that joiner's promotion. It now takes the epoch that first adopted the index, if that is lower, and only for writes from before the offer.
   With that, the seed passes on 9377aa91 with `--local` and `--reunions`. This accepts more histories, so the mutants of `LocalDataMutationTest` were run again.
+- **Review.** A model that did not write the correction confirmed it. The epoch is recorded only when a leader commits the joiner's index as its own, and it excuses no deletion by an earlier leader or a follower.
+  On 9377aa91 it saw the seed fail in both modes without the correction, and pass with it.
