@@ -69,5 +69,5 @@ steps of a merge. The checker knows only the users' requests. The rules had pass
 
 60,000 seeds now pass. `NameMutationTest` reverts twelve rules, and each fails. Two of those mutants survived 5,000 seeds until the workload also removed whole aliases and chose existing members more often.
 
-It has no group, keys, lagging nodes or lost clusters. The privileges, the barriers, the majority of a creation and `SkippedChanges` therefore have unit tests and scripts, but no mutant.
+It has no group, keys, lagging nodes or lost clusters. The privileges, the barriers and the majority of a creation therefore have unit tests and scripts, but no mutant. Those of `SkippedChanges` are in `CatalogMutationTest`.
 The checker of the full simulation now exempts [known-22](bugs/known-22-skipped-index-loses-its-changes.md) only below feature level 5.

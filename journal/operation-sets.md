@@ -60,12 +60,13 @@ The simulator's versions are now adjacent. It checks the document, the version a
 | A noop is a change | Seed 385 | |
 | A repetition undoes a change | Seed 40, once the topic redelivered a key after a user's write; none of 250 before | |
 | A join logs nothing unless the origins change | Seed 40 | |
-| A join logs no operation that leaves the document and the version unchanged | None of 400 | `VersionedMergeTest` |
-| A join keeps no versioned values for a third leader | None of 250 | `VersionedMergeTest` |
-| An erasure adds 1 | None of 400 | `RandomVersionJoinTest`, `ReplacedValuesTest` |
-| An erasure does not wait for the join | None of 250 | `ErasureBeforeJoinTest` |
+| A join logs no operation that leaves the document and the version unchanged | None of 400, but a script of `VersionScripts` | `VersionedMergeTest` |
+| A join keeps no versioned values for a third leader | None of 250, but a script of `VersionScripts` | `VersionedMergeTest` |
+| A versioned delete erases before the index is complete | A script of `VersionScripts` | |
+| An erasure adds 1 | None of 400, nor a script that repeats the join after a switchover | `RandomVersionJoinTest`, `ReplacedValuesTest` |
+| An erasure does not wait for the join | None of 250. In the script, the wait for a complete index hides it | `ErasureBeforeJoinTest` |
 
-`MergeMutationTest` keeps six of them. The simulator's records keep their values through a compaction and its documents are flat, so only unit tests and scripts cover the compaction's wait and promise-8.
+`MergeMutationTest` keeps nine of them. The simulator's records keep their values through a compaction and its documents are flat, so only unit tests and scripts cover the compaction's wait and promise-8.
 
 Two runs of 240 s on three real regions, with failovers, double failovers, switchovers and forced promotions, merged 15,000 ids in the first and about as many in the second. Each matched a replay of the clients'
 record under this rule. Four conflict entries outlived a `_delete_by_query`: each was of a refused put whose id had no document, which the manual now mentions.

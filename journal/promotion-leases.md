@@ -32,9 +32,9 @@ No capability is needed. A controller of 0.4.0 ignores the record, and a later o
 
 ## What the simulator shows
 
-Random seeds cannot judge these rules: their lease periods are seconds, and their expiring stream takes no writes. `RetentionScripts` has six fault sequences with long periods and the invariant `KEPT_FOR_SUCCESSORS`.
-`SuccessorMutationTest` reverts one rule for each, and every mutant is detected: the missing lease, the wait of a compaction, the leases of the first report, the pause of a built-in policy,
-the release by a majority, and the release at the shard limit. The predecessor's exception, `is_automatic` and the catalog's budget have only unit tests.
+Random seeds cannot judge these rules: their lease periods are seconds, and their expiring stream takes no writes. `RetentionScripts` has eight fault sequences with long periods and the invariant `KEPT_FOR_SUCCESSORS`.
+`SuccessorMutationTest` reverts nine rules, and every mutant is detected: the missing lease, the wait of a compaction, the leases of the first report, the pause of a built-in policy,
+the release by a majority, the releases at the shard limit and at the catalog's budget, and two limits of the predecessor's exception. `is_automatic` has only unit tests.
 
 One sequence failed `NO_SILENT_GAP` without a mutation. A former leader outside a group gave its new copy of the successor's generation the freshness that it had had as the leader,
 and kept that while it replayed the history. Such a read is `incomplete`, but its staleness was too low. A download from the store had hidden this, unless nothing was uploaded yet.

@@ -36,3 +36,5 @@ No format changes. Cost: reads stay `incomplete` for the length of the merge, an
 - `system-tests/cases/operator/drill_3_accept_loss_during_merge.py`. It now sends the call once the follower is in the new epoch.
 - `MembershipWithoutGroupTest`: `acceptedLossAwaitsAGrantingFollowerUntilItReportsOrTheCallIsRepeated` and
   `lossThatIsAcceptedAtTheStartOfAnEpochAwaitsTheFirstGrants`.
+- `CompletenessMutationTest`, with the script `ACCEPTED_LOSS_BESIDE_TAIL`. The simulator used to waive every write that the leader lacked at the call, so it could not show this bug. It now waives one only if no region holds it,
+  if all its holders are still excluded when the leader becomes complete, or after a repeated call. It takes the exclusions from the leader, so it does not check the wait of 3 s.

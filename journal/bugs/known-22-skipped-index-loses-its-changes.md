@@ -9,3 +9,5 @@ Status: fixed
 - **Cost.** A field in each such change, and a type of key. A skipped change of `index.lifecycle.name` takes effect only if it extends the retention.
 - **Not covered.** Changes from below level 5 ([residual-9](residual-9-fixes-wait-for-upgrade.md)), and a change of a stream's alias if the adopted stream lacks the generation that was then the oldest.
 - **Tests.** `SkippedChangesTest`, and `system-tests/cases/catalog/known_22_skipped_index_loses_alias_change.py`
+- **Simulator.** `CatalogMutationTest` reverts three parts of the fix under the script `CHANGE_OF_SKIPPED_INDEX`. The checker's exemption depends on the leader's feature level, and no longer on whether the change has a value, which would have excused a return of the bug.
+  It has to stay below level 5, where the change is still lost. For a setting, the checker counts a follower as a holder only if it stored the change, so `SkippedChangesTest` alone shows that it does.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.Capability;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -263,8 +264,8 @@ final class CatalogChangeChecker {
    */
   private static boolean holdsChange(ClusterState holder, AppliedChange applied) {
     if (!Leadership.hasGroup(applied.leader())
-        && applied.records().stream()
-            .anyMatch(record -> !record.hasValue() && isAliasOfLocalName(holder, record))) {
+        && !Capability.CHANGE_VALUES.isActive(applied.leader())
+        && applied.records().stream().anyMatch(record -> isAliasOfLocalName(holder, record))) {
       return false;
     }
     return applied.records().stream()
@@ -286,7 +287,7 @@ final class CatalogChangeChecker {
   /**
    * Returns whether {@code record} changes an alias member whose name the follower {@code holder}
    * has given to an index of its own. It has then skipped the target, and can pass the change on
-   * only if it carries its value.
+   * only with {@link Capability#CHANGE_VALUES}.
    */
   private static boolean isAliasOfLocalName(ClusterState holder, CatalogChange record) {
     ChangeKeys.Parts key = ChangeKeys.parse(record.getKey());

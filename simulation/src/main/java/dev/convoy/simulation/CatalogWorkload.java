@@ -173,7 +173,7 @@ final class CatalogWorkload {
             : Command.newBuilder().setPutResource(credential));
   }
 
-  private static Change createSettingChange(long indexUuid, String value) {
+  static Change createSettingChange(long indexUuid, String value) {
     Command.Builder command = Command.newBuilder();
     command
         .getUpdateIndexSettingsBuilder()
@@ -202,7 +202,7 @@ final class CatalogWorkload {
         && (index == null || Aliases.listTargets(resource).contains(index.getName()));
   }
 
-  private Change createAliasChange(String alias, long indexUuid, boolean isIncluded) {
+  Change createAliasChange(String alias, long indexUuid, boolean isIncluded) {
     Command.Builder command = Command.newBuilder();
     command
         .getUpdateAliasesBuilder()

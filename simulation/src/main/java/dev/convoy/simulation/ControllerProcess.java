@@ -66,6 +66,7 @@ final class ControllerProcess {
   private long stallNanos;
   private boolean stallsOnlyNewEpoch;
   private boolean isStalled;
+  private long batchStartNanos;
 
   ControllerProcess(Region region, boolean isBoot) {
     this.region = region;
@@ -145,6 +146,9 @@ final class ControllerProcess {
         () -> {
           try {
             updateLeaseHeld();
+            boolean repeatsAcceptedLoss =
+                command.hasAcceptLoss()
+                    && controller.getState().cluster().getLeadership().getLossAccepted();
             CommandResult known = region.metadata.receipts.get(commandId);
             CommandResult result =
                 known != null
@@ -153,7 +157,7 @@ final class ControllerProcess {
                         commandId, _ -> controller.execute(command, loop.getWallTimeMillis()));
             recordHeartbeat(result.getSessionId());
             if (command.hasAcceptLoss()) {
-              world.exemptions.recordAcceptedLoss(region);
+              world.exemptions.recordAcceptedLoss(region, repeatsAcceptedLoss);
             }
             runAfterCommit(() -> answerCommand(command, result, callback));
           } catch (ConvoyException refusal) {
@@ -272,6 +276,7 @@ final class ControllerProcess {
     if (isStalled || uncommittedDelta != null || queuedTasks.isEmpty()) {
       return;
     }
+    batchStartNanos = world.scheduler.getNowNanos();
     controller.advanceTime(loop.getNanoTime());
     drainTasks(queuedTasks);
     failover.tick();
@@ -310,7 +315,7 @@ final class ControllerProcess {
     if (delta == null) {
       drainTasks(callbacks);
     } else {
-      world.retention.checkDelta(committedState, intermediateStates, delta);
+      world.retention.checkDelta(committedState, intermediateStates, delta, batchStartNanos);
       loop.schedule(
           world.scheduler.sampleNanos(MILLISECOND, 30 * MILLISECOND),
           () -> finishCommit(delta, callbacks));

@@ -4,6 +4,7 @@ import dev.convoy.model.Epochs;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.controller.leadership.Completeness;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +25,9 @@ final class Exemptions {
 
   /** The writes that a complete read may lack. */
   private final Set<History> waivedWrites = new HashSet<>();
+
+  /** The writes that a leader lacked when it accepted a loss. */
+  private final Set<History> acceptedWrites = new HashSet<>();
 
   /** The writes that a leader acknowledged after it had left its group by force. */
   private final Set<History> forcedWrites = new HashSet<>();
@@ -83,6 +87,7 @@ final class Exemptions {
             && after.getEpoch() > Epochs.FIRST
             && Leadership.isLeader(after);
     if (after.getEpoch() != before.getEpoch()
+        || Completeness.getCompletionId(after) != Completeness.getCompletionId(before)
         || !after
             .getLeadership()
             .getExcludedMembersList()
@@ -91,12 +96,21 @@ final class Exemptions {
     }
   }
 
-  void recordAcceptedLoss(Region leader) {
+  /**
+   * A first call leaves the writes of the members that answer required. One that {@code isRepeated}
+   * ends the wait for their tails too.
+   */
+  void recordAcceptedLoss(Region leader, boolean isRepeated) {
     world.countEvent("accepted losses");
     wasLossAccepted = true;
-    writes.stream()
-        .filter(write -> !write.isHeldBy(leader.committedMarks))
-        .forEach(write -> waivedWrites.add(write.history));
+    for (Write write : writes) {
+      if (!write.isHeldBy(leader.committedMarks)) {
+        acceptedWrites.add(write.history);
+        if (isRepeated || !isHeldOutside(write, List.of())) {
+          waivedWrites.add(write.history);
+        }
+      }
+    }
   }
 
   /**
@@ -106,8 +120,11 @@ final class Exemptions {
   void recordReplacement(boolean isEvident) {
     replacementCount++;
     for (Write write : writes) {
-      if (world.regions.stream().noneMatch(region -> write.isHeldBy(region.committedMarks))) {
-        if (!isEvident || replacementCount > 1 || hadManualLeader) {
+      if (!isHeldOutside(write, List.of())) {
+        if (!isEvident
+            || replacementCount > 1
+            || hadManualLeader
+            || acceptedWrites.contains(write.history)) {
           waivedWrites.add(write.history);
         }
         if (world.regions.stream()
@@ -160,22 +177,33 @@ final class Exemptions {
             && write.branch.epoch() != readerEpoch);
   }
 
+  /**
+   * An accepted loss first excludes every member, so an exclusion counts only if it lasts until
+   * {@code leader} is complete.
+   */
   private void waiveExcludedWrites(Region leader, List<Write> candidates) {
     ClusterInfo cluster = leader.getState().cluster();
     List<String> excluded = cluster.getLeadership().getExcludedMembersList();
-    if (excluded.isEmpty() || !Leadership.isLeader(cluster) || hadOnlyOutages()) {
+    if (excluded.isEmpty()
+        || !Leadership.isLeader(cluster)
+        || Completeness.mayLackWrites(cluster)) {
       return;
     }
     for (Write write : candidates) {
-      if (!write.isHeldBy(leader.committedMarks)
-          && (excluded.contains(write.writer.name)
-              || world.regions.stream()
-                  .noneMatch(
-                      region ->
-                          !excluded.contains(region.name)
-                              && write.isHeldBy(region.committedMarks)))) {
+      boolean isWaived =
+          acceptedWrites.contains(write.history)
+              ? !isHeldOutside(write, excluded)
+              : !hadOnlyOutages()
+                  && (excluded.contains(write.writer.name) || !isHeldOutside(write, excluded));
+      if (isWaived && !write.isHeldBy(leader.committedMarks)) {
         waivedWrites.add(write.history);
       }
     }
+  }
+
+  private boolean isHeldOutside(Write write, List<String> regionNames) {
+    return world.regions.stream()
+        .anyMatch(
+            region -> !regionNames.contains(region.name) && write.isHeldBy(region.committedMarks));
   }
 }

@@ -243,7 +243,7 @@ final class RegionFaultInjector {
             .toList());
   }
 
-  private void replaceDisks(Region region, Region.Disks disks, boolean isEvident) {
+  void replaceDisks(Region region, Region.Disks disks, boolean isEvident) {
     world.countEvent("replaced regions");
     scheduler.trace(
         region,

@@ -93,9 +93,13 @@ final class RetentionWorkload {
    * @param mirroredStates the states within {@code delta} that end a step. Mirroring may shorten
    *     the retention of a followed index, and a promotion or an unfollow in the same delta may
    *     not.
+   * @param nowNanos the true time of the transactions of {@code delta}, before any stall
    */
-  void checkDelta(ClusterState previous, List<ClusterState> mirroredStates, MetadataDelta delta) {
-    long nowNanos = world.scheduler.getNowNanos();
+  void checkDelta(
+      ClusterState previous,
+      List<ClusterState> mirroredStates,
+      MetadataDelta delta,
+      long nowNanos) {
     for (IndexInfo index : delta.getIndicesList()) {
       creationNanos.putIfAbsent(index.getUuid(), nowNanos);
       if (RunningTime.isRolledOver(index)) {
@@ -117,9 +121,9 @@ final class RetentionWorkload {
         continue;
       }
       if (index.getStream().equals(STREAM)) {
-        checkAge(previous, index, retentionMillis);
+        checkAge(previous, index, retentionMillis, nowNanos);
       } else if (ClusterState.getAccessName(index).startsWith(PolicyCommands.PREFIX)) {
-        checkAge(previous, index, checker.computeMinAgeMillis(previous, index));
+        checkAge(previous, index, checker.computeMinAgeMillis(previous, index), nowNanos);
       }
     }
   }
@@ -145,9 +149,8 @@ final class RetentionWorkload {
     checker.checkStep(before, after, others);
   }
 
-  private void checkAge(ClusterState state, IndexInfo index, long minAgeMillis) {
+  private void checkAge(ClusterState state, IndexInfo index, long minAgeMillis, long nowNanos) {
     world.countEvent("lifecycle deletions");
-    long nowNanos = world.scheduler.getNowNanos();
     long startNanos =
         index.getStream().isEmpty()
             ? creationNanos.getOrDefault(index.getUuid(), nowNanos)

@@ -27,7 +27,7 @@ final class SimulatedCopy implements CopyHost {
   private final long copyId;
   private final CopyStatus status = new CopyStatus();
   private final StoreClient store;
-  private final SimulatedCompaction compaction;
+  final SimulatedCompaction compaction;
   private History applied;
   private History delivered;
   private @Nullable SimulatedWriter writer;

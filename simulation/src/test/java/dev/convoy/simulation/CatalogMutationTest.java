@@ -65,6 +65,24 @@ class CatalogMutationTest extends MutationTestCase {
             "a hidden index's documents are not merged",
             "controller.merge.IndexMerges",
             "addSource(transaction, index, key.getShard());",
-            ""));
+            ""),
+        new Mutation(
+                "a change of an alias or a setting carries no value",
+                "controller.merge.SkippedChanges",
+                "!Capability.CHANGE_VALUES.isActive(state.cluster())",
+                "true")
+            .withScript(FaultScript.CHANGE_OF_SKIPPED_INDEX),
+        new Mutation(
+                "a promotion drops the alias changes of a skipped index",
+                "controller.leadership.RoleChanges",
+                "SkippedChanges.setAsideAliases(transaction, transaction.getState());",
+                "")
+            .withScript(FaultScript.CHANGE_OF_SKIPPED_INDEX),
+        new Mutation(
+                "an adoption ignores the skipped changes of a setting",
+                "controller.merge.SkippedChanges",
+                "else if (putIfLater(transaction, settingKey, change))",
+                "else if (false)")
+            .withScript(FaultScript.CHANGE_OF_SKIPPED_INDEX));
   }
 }

@@ -59,6 +59,12 @@ class CompletenessMutationTest extends MutationTestCase {
                 "controller.leadership.Boots",
                 "Incarnations.beginAbove(transaction, 0);",
                 "")
-            .withScript(FaultScript.FORGOTTEN_CATALOG_CHANGE));
+            .withScript(FaultScript.FORGOTTEN_CATALOG_CHANGE),
+        new Mutation(
+                "a first accepted loss waives the reports of the members that answer",
+                "controller.leadership.MemberReports",
+                "transaction.getCluster().getLeadership().getLossAccepted()",
+                "true")
+            .withScript(FaultScript.ACCEPTED_LOSS_BESIDE_TAIL));
   }
 }

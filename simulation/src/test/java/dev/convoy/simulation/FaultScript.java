@@ -20,6 +20,13 @@ enum FaultScript {
   EXPIRY_AFTER_UNSEEN_EXTENSION(Invariant.KEPT_FOR_SUCCESSORS),
   DELETION_BESIDE_ABSENT_MEMBER(Invariant.KEPT_FOR_SUCCESSORS),
   CREATION_AT_SHARD_LIMIT(Invariant.KEPT_FOR_SUCCESSORS),
+  ACCEPTED_LOSS_BESIDE_TAIL(Invariant.NO_SILENT_GAP),
+  EXPIRY_BESIDE_ABSENT_PREDECESSOR(Invariant.KEPT_FOR_SUCCESSORS),
+  CREATION_AT_CATALOG_BUDGET(Invariant.KEPT_FOR_SUCCESSORS),
+  CHANGE_OF_SKIPPED_INDEX(Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY),
+  VERSION_REFUSED_BY_LAST_TAIL(Invariant.DOCUMENTS_ARE_SEQUENTIAL),
+  VERSION_REFUSED_BY_OVERWRITTEN_UPDATES(Invariant.DOCUMENTS_ARE_SEQUENTIAL),
+  ERASURE_BEFORE_JOIN(Invariant.DOCUMENTS_ARE_SEQUENTIAL),
   ALTERNATING_COMMITS(Invariant.REACHABLE_OBJECTS_STAY),
   DELETION_UNKNOWN_TO_SUCCESSOR(Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY);
 
@@ -58,6 +65,16 @@ enum FaultScript {
       case EXPIRY_AFTER_UNSEEN_EXTENSION -> new RetentionScripts(seed)::expireAfterUnseenExtension;
       case DELETION_BESIDE_ABSENT_MEMBER -> new RetentionScripts(seed)::deleteBesideAbsentMember;
       case CREATION_AT_SHARD_LIMIT -> new RetentionScripts(seed)::createIndexAtShardLimit;
+      case ACCEPTED_LOSS_BESIDE_TAIL -> new UngroupedScripts(seed)::acceptLossBesideTail;
+      case EXPIRY_BESIDE_ABSENT_PREDECESSOR ->
+          new RetentionScripts(seed)::expireBesideAbsentPredecessor;
+      case CREATION_AT_CATALOG_BUDGET -> new RetentionScripts(seed)::createIndexAtCatalogBudget;
+      case CHANGE_OF_SKIPPED_INDEX ->
+          new UngroupedScripts(seed)::loseLeaderAfterChangeOfSkippedIndex;
+      case VERSION_REFUSED_BY_LAST_TAIL -> new VersionScripts(seed)::refuseVersionByLastTail;
+      case VERSION_REFUSED_BY_OVERWRITTEN_UPDATES ->
+          new VersionScripts(seed)::refuseVersionByOverwrittenUpdates;
+      case ERASURE_BEFORE_JOIN -> new VersionScripts(seed)::eraseBeforeJoin;
       case ALTERNATING_COMMITS -> new StoreScripts(seed)::uploadAlternatingCommits;
       case DELETION_UNKNOWN_TO_SUCCESSOR -> new MergeScripts(seed)::deleteStreamWithoutSuccessor;
     };

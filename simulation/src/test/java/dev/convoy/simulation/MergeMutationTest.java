@@ -110,6 +110,24 @@ class MergeMutationTest extends MutationTestCase {
             "a tombstone removes no duplicate",
             "merge.EventCopy",
             "|| !getEvent().isPresent()",
-            "|| !record.isLive()"));
+            "|| !record.isLive()"),
+        new Mutation(
+                "a join keeps no versioned values for a third leader",
+                "merge.PageJoin",
+                "joined.operations().isEmpty() || mayJoinThirdLeader()",
+                "joined.operations().isEmpty()")
+            .withScript(FaultScript.VERSION_REFUSED_BY_LAST_TAIL),
+        new Mutation(
+                "a join logs no operation that leaves the document unchanged",
+                "merge.PageJoin",
+                "|| addsOperation(stored, joined, wasSeenHere)",
+                "")
+            .withScript(FaultScript.VERSION_REFUSED_BY_OVERWRITTEN_UPDATES),
+        new Mutation(
+                "a versioned delete erases before the index is complete",
+                "merge.ConflictErasure",
+                "? origins.getUnversionedDelete()",
+                "? origins.lastDelete()")
+            .withScript(FaultScript.ERASURE_BEFORE_JOIN));
   }
 }

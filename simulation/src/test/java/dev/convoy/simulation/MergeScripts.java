@@ -8,8 +8,6 @@ import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
-import dev.convoy.simulation.Network.Disruption;
-import dev.convoy.simulation.Network.Effect;
 
 /** The {@link FaultScript}s in which a former leader has a tail of writes or catalog changes. */
 final class MergeScripts extends ScriptedTestCase {
@@ -73,7 +71,7 @@ final class MergeScripts extends ScriptedTestCase {
           faults.backUp(west);
           Runnable healHome = isolateHomeUntilFailover();
           assertThat(world.findLeader()).isEqualTo(east);
-          Runnable healEast = isolateEast();
+          Runnable healEast = isolateRegion("east");
           faults.restore(west, /* isDeclared= */ false, SECOND);
           healHome.run();
           scheduler.runFor(30 * SECOND);
@@ -90,7 +88,7 @@ final class MergeScripts extends ScriptedTestCase {
           setStreamExists(true);
           waitUntil(() -> east.getState().streams().containsKey(STREAM_NAME));
           scheduler.runFor(3 * SECOND);
-          Runnable healEast = isolateEast();
+          Runnable healEast = isolateRegion("east");
           setStreamExists(false);
           scheduler.runFor(2 * SECOND);
           assertThat(world.counters).containsEntry("acknowledged catalog changes", 1L);
@@ -102,15 +100,6 @@ final class MergeScripts extends ScriptedTestCase {
           scheduler.runFor(3 * SECOND);
           healHome.run();
         });
-  }
-
-  private Runnable isolateEast() {
-    return world.network.addDisruption(
-        new Disruption(
-            (source, destination) ->
-                source.region.equals(east.name) != destination.region.equals(east.name),
-            Effect.DROP,
-            1));
   }
 
   private void setStreamExists(boolean exists) {

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.settings.IndexSettings;
-import dev.convoy.simulation.Network.Disruption;
 import dev.convoy.simulation.Network.Effect;
 
 /**
@@ -37,6 +37,24 @@ final class RetentionScripts extends ScriptedTestCase {
           setPolicy(east, uuid, "_retention:1s");
           checkKept(east, uuid);
           setPolicy(east, uuid, "");
+          heal.run();
+        });
+  }
+
+  /** Home is cut off, and its successor's first generation reaches its age. */
+  void expireBesideAbsentPredecessor() {
+    hasFailoverGroup = true;
+    runScript(
+        1,
+        () -> {
+          scheduler.runFor(3 * SECOND);
+          Runnable heal = isolateHomeUntilFailover();
+          Region successor = world.findLeader();
+          long uuid = getWriteIndex(successor).getUuid();
+          operator.rollOverStreams();
+          setPolicy(successor, uuid, "_retention:1s");
+          checkKept(successor, uuid);
+          setPolicy(successor, uuid, "");
           heal.run();
         });
   }
@@ -118,6 +136,21 @@ final class RetentionScripts extends ScriptedTestCase {
                 }));
   }
 
+  /** A request at the catalog's budget follows a deletion that east lacks. */
+  void createIndexAtCatalogBudget() {
+    runScript(
+        1,
+        () ->
+            deleteIndexWithoutEast(
+                () -> {
+                  Controller controller = home.getController().controller;
+                  controller.setCatalogLimit(home.getState().catalogSize().getTotalBytes());
+                  home.submitCommand(Command.newBuilder().setAutoCreate("unrelated"));
+                  scheduler.runFor(SECOND);
+                  controller.setCatalogLimit(Long.MAX_VALUE);
+                }));
+  }
+
   private void deleteIndexWithoutEast(Runnable laterRequests) {
     scheduler.runFor(3 * SECOND);
     setIndexExists(true);
@@ -156,17 +189,8 @@ final class RetentionScripts extends ScriptedTestCase {
   }
 
   private void promoteEast() {
-    east.getController().failover.requestPromotion(false);
-    waitUntil(() -> world.findLeader().equals(east));
+    promoteRegion(east);
     scheduler.runFor(SECOND);
-  }
-
-  private Runnable isolateRegion(String name) {
-    return world.network.addDisruption(
-        new Disruption(
-            (source, destination) -> source.region.equals(name) != destination.region.equals(name),
-            Effect.DROP,
-            1));
   }
 
   /** An empty {@code policyName} removes the policy. */

@@ -287,9 +287,4 @@ class ScriptedFailoverTest extends ScriptedTestCase {
           record.createRecords(RequestId.INTERNAL).forEach(primary.getWriter()::appendRecord);
         });
   }
-
-  private void promoteRegion(Region region) {
-    region.getController().failover.requestPromotion(false);
-    waitUntil(() -> world.findLeader().equals(region));
-  }
 }

@@ -77,6 +77,20 @@ abstract class ScriptedTestCase {
             probability));
   }
 
+  /** Returns the action that ends the partition. */
+  Runnable isolateRegion(String name) {
+    return world.network.addDisruption(
+        new Disruption(
+            (source, destination) -> source.region.equals(name) != destination.region.equals(name),
+            Effect.DROP,
+            1));
+  }
+
+  void promoteRegion(Region region) {
+    region.getController().failover.requestPromotion(false);
+    waitUntil(() -> world.findLeader().equals(region));
+  }
+
   /** Returns the action that ends the partition, once a successor has written to every shard. */
   Runnable isolateHomeUntilFailover() {
     Runnable heal = disruptHomeLinks(Effect.DROP, 1);

@@ -41,6 +41,24 @@ class SuccessorMutationTest extends MutationTestCase {
                 "controller.catalog.Indices",
                 "RetainedDeletions.releaseAtLimit(transaction);",
                 "RetainedDeletions.releaseAll(transaction);")
-            .withScript(FaultScript.CREATION_AT_SHARD_LIMIT));
+            .withScript(FaultScript.CREATION_AT_SHARD_LIMIT),
+        new Mutation(
+                "the predecessor counts as holding its successor's writes",
+                "controller.lifecycle.UnreplicatedGenerations",
+                "PromotionLeases.isHeldByPredecessor(cluster, member, index, sample)",
+                "member.equals(cluster.getLeadership().getPromotion().getCompletePredecessor())")
+            .withScript(FaultScript.EXPIRY_BESIDE_ABSENT_PREDECESSOR),
+        new Mutation(
+                "every member counts as the predecessor",
+                "controller.leadership.PromotionLeases",
+                "&& member.equals(getPromotion(cluster).getCompletePredecessor())",
+                "")
+            .withScript(FaultScript.EXPIRY_BESIDE_ABSENT_MEMBER),
+        new Mutation(
+                "the catalog's budget releases the copies that a successor needs",
+                "controller.Controller",
+                "RetainedDeletions.releaseAtLimit(transaction);",
+                "RetainedDeletions.releaseAll(transaction);")
+            .withScript(FaultScript.CREATION_AT_CATALOG_BUDGET));
   }
 }
