@@ -14,4 +14,8 @@ Each clause and term is a step. The account checks the deadline every 8 steps an
 
 **Cost.** Two scoped bindings for the planning of a read, one for each compiled plan, and a lookup per step. It was not benchmarked.
 
+**Tests.** `limit-searches.txt` has each field type, query and aggregation at its limits. `RequestFuzzTest` mutates them for every type, and fails if a search allocates 768 MiB or computes for 5 s between two checks of its budget.
+On 0.4.0 that caught twelve searches and the `flattened` documents: the shapes of limit-2 to limit-7, limit-9 and dependency-1, and the uncharged fuzzy clauses of limit-1. `OverloadSoakTest` sends them at once, which ended a node of 0.4.0.
+A limit of 256 MiB was too low, since allocation includes garbage. Neither test has the many indices or hits of limit-8, -10, -11, -12 and -14, or limit-13's I/O thread; those have only their scripts and unit tests.
+
 Parsed mappings are shared between searches, so the node charges each once ([limit-10](bugs/limit-10-search-over-many-mappings.md)).

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** A shard with a document for each field type and each encoding of values. */
@@ -112,15 +113,23 @@ record FuzzedShard(ShardEngine engine, RecordBatch records) implements AutoClose
 
   /** Runs a search and renders its response. */
   static String runSearch(ShardEngine engine, byte[] body) throws IOException {
+    return runSearch(engine, INDEX, body, SearchResources.createUnlimited(), () -> false);
+  }
+
+  static String runSearch(
+      ShardEngine engine,
+      IndexInfo index,
+      byte[] body,
+      SearchResources resources,
+      BooleanSupplier cancellation)
+      throws IOException {
     var request = SearchRequest.parse(Json.MAPPER.readTree(body), 0, null);
     try (ShardSnapshot snapshot = engine.acquireSnapshot();
         var budget =
             new SearchBudget(
-                SearchResources.createUnlimited(),
-                System.nanoTime() + TimeUnit.HOURS.toNanos(1),
-                () -> false)) {
+                resources, System.nanoTime() + TimeUnit.HOURS.toNanos(1), cancellation)) {
       var execution = new SearchExecution(request, budget);
-      execution.searchShard(INDEX, snapshot);
+      execution.searchShard(index, snapshot);
       PartialResult result = execution.finish();
       var output = new JsonOutput(1);
       output.getGenerator().writeStartObject();

@@ -3,16 +3,24 @@ package dev.convoy.server.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.IdleCores;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchCache;
+import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -22,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +44,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class RequestFuzzTest {
   private static final Path RECORDED_SEARCHES =
       Path.of("../system-tests/src/test/resources/recorded/search-options.txt");
+  private static final long SEARCH_HEAP_BYTES = 192 << 20;
   private static final JsonNode SUBSTITUTES =
       Json.MAPPER.readTree(
           """
@@ -111,6 +121,117 @@ final class RequestFuzzTest {
       treeFuzzer.runDecoder(seeds, 5_000, body -> FuzzedShard.runSearch(shard.engine(), body));
     }
     treeFuzzer.assertNoFaults();
+  }
+
+  @Test
+  void everySearchOfEveryFieldTypeFailsCleanly() throws IOException {
+    IndexInfo index = createTypedIndex(2);
+    List<String> fieldNames = new ArrayList<>(List.of("flattened.a.b", "nested", "absent"));
+    Mapping.parse(index.getMappingJson())
+        .listVisibleFields()
+        .forEach(field -> fieldNames.add(field.name()));
+    List<byte[]> seeds = new ArrayList<>();
+    for (LimitTemplate search : LimitTemplate.listSearches()) {
+      fieldNames.forEach(name -> seeds.add(search.expandText(name, 2).getBytes(UTF_8)));
+    }
+    var fuzzer =
+        new Fuzzer(
+            RequestFuzzTest::isRefusal,
+            (random, seed) -> random.nextBoolean() ? seed : mutateTree(random, seed));
+    try (var engine = ShardEngine.open(directory, FuzzedShard.SHARD_ID)) {
+      writeTypedDocuments(engine, index, 2);
+      // A template that is invalid at every size would test nothing.
+      for (LimitTemplate search : LimitTemplate.listSearches()) {
+        byte[] body = search.expandText(search.field(), 2).getBytes(UTF_8);
+        FuzzedShard.runSearch(engine, index, body, SearchResources.createUnlimited(), () -> false);
+      }
+      fuzzer.runDecoder(
+          seeds,
+          2_000,
+          body -> runMeteredSearch(engine, index, body, StepMeter.cancelAfterChecks(40)));
+      engine.flush();
+      fuzzer.runDecoder(
+          seeds,
+          2_000,
+          body -> runMeteredSearch(engine, index, body, StepMeter.cancelAfterChecks(40)));
+    }
+    fuzzer.assertNoFaults();
+  }
+
+  @Test
+  void searchesAtTheLimitsKeepToTheirBudget() throws IOException {
+    IndexInfo index = createTypedIndex(Integer.MAX_VALUE);
+    var softly = new SoftAssertions();
+    try (var engine = ShardEngine.open(directory, FuzzedShard.SHARD_ID)) {
+      writeTypedDocuments(engine, index, Integer.MAX_VALUE);
+      engine.flush();
+      for (LimitTemplate search : LimitTemplate.listSearches()) {
+        byte[] body = search.expandToLimit().getBytes(UTF_8);
+        Throwable error =
+            catchThrowable(
+                () -> runMeteredSearch(engine, index, body, StepMeter.cancelAfterCpuMillis(100)));
+        if (error != null && !isRefusal(error)) {
+          softly.fail(search.kind() + ": " + error, error);
+        }
+      }
+    }
+    softly.assertAll();
+  }
+
+  @Test
+  void documentsThatExpandAreRefusedEarly() throws IOException {
+    IndexInfo index = createTypedIndex(2);
+    try (var engine = ShardEngine.open(directory, FuzzedShard.SHARD_ID)) {
+      ShardWriter writer = engine.openWriter(1, 1);
+      for (LimitTemplate document : LimitTemplate.listOfKind("oversized")) {
+        WriteItem item = FuzzedShard.createItem(null, document.expandToLimit().getBytes(UTF_8));
+        var meter = StepMeter.cancelAfterChecks(0);
+        var prepared =
+            (ShardWriter.Prepared) writer.prepare(new RequestId(1, 1), List.of(item), index);
+        meter.endStep();
+        assertThat(prepared.results()).singleElement().isInstanceOf(WriteResult.Failure.class);
+      }
+    }
+  }
+
+  private static IndexInfo createTypedIndex(int maxCount) throws IOException {
+    String json = LimitTemplate.listOfKind("mapping").getFirst().expandText("", maxCount);
+    return FuzzedShard.INDEX.toBuilder().setMappingJson(json).build();
+  }
+
+  private static void writeTypedDocuments(ShardEngine engine, IndexInfo index, int maxCount)
+      throws IOException {
+    List<WriteItem> items =
+        LimitTemplate.listOfKind("document").stream()
+            .map(
+                document ->
+                    FuzzedShard.createItem(null, document.expandText("", maxCount).getBytes(UTF_8)))
+            .toList();
+    var prepared =
+        (ShardWriter.Prepared) engine.openWriter(1, 1).prepare(new RequestId(1, 1), items, index);
+    assertThat(prepared.results()).allMatch(WriteResult.Success.class::isInstance);
+    engine.apply(prepared.record());
+  }
+
+  private static void runMeteredSearch(
+      ShardEngine engine, IndexInfo index, byte[] body, StepMeter meter) throws IOException {
+    var heap = new MemoryBudget("searches", SEARCH_HEAP_BYTES);
+    var resources = new SearchResources(heap, new SearchCache(0), IdleCores.NONE, () -> {});
+    try {
+      FuzzedShard.runSearch(engine, index, body, resources, meter);
+    } finally {
+      meter.endStep();
+      assertThat(heap.getUsedBytes()).isZero();
+    }
+  }
+
+  private static boolean isRefusal(Throwable error) {
+    return isBadRequest(error) || isExhaustion(error);
+  }
+
+  private static boolean isExhaustion(Throwable error) {
+    return error instanceof ConvoyException failure
+        && (SearchBudget.isExhaustion(failure) || failure.hasCode(ErrorCode.SEARCH_CANCELLED));
   }
 
   /** The first item teaches the writer a layout, so that the second can take the fast path. */

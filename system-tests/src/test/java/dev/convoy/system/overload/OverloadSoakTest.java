@@ -16,10 +16,12 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -106,6 +108,46 @@ class OverloadSoakTest {
             assertThat(client.get("/probe/_count").get("count").asLong())
                 .isPositive()
                 .isBetween(acknowledgedCount, acknowledgedCount + unknownCount));
+    TestCluster.waitUntilAsserted(() -> assertThat(listHeldBudgets(client)).isEmpty());
+    assertThat(cluster.listRunningNodes()).hasSize(cluster.getNodeCount());
+  }
+
+  /** The clients take the requests in order, so that those of one kind run at the same time. */
+  @Test
+  @Timeout(value = 30, unit = TimeUnit.MINUTES)
+  void nodeSurvivesEveryQueryAndAggregationAtItsLimits() throws Exception {
+    RestClient client = cluster.getClient("home");
+    var rawClient = new RawClient(URI.create(client.baseUrl()));
+    List<Callable<Boolean>> tasks = new ArrayList<>();
+    for (Request request : TypedRequests.listRequests()) {
+      if (TypedRequests.isSetup(request)) {
+        TestCluster.waitUntilAsserted(
+            () ->
+                assertThat(rawClient.sendRequest(request, Behavior.NORMAL).status())
+                    .isIn(200, 201));
+      } else {
+        tasks.addAll(
+            Collections.nCopies(
+                TypedRequests.getCopyCount(request),
+                () ->
+                    exchanges.add(
+                        new Exchange(
+                            request.kind(), rawClient.sendRequest(request, Behavior.NORMAL)))));
+      }
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(TypedRequests.BURST_COUNT)) {
+      for (Future<Boolean> result : threads.invokeAll(tasks)) {
+        result.get();
+      }
+    } finally {
+      printSummary();
+    }
+
+    assertThat(exchanges)
+        .filteredOn(
+            exchange -> !Set.of(200, 400, 413, 429, 504).contains(exchange.outcome.status()))
+        .isEmpty();
+    assertThat(exchanges).anyMatch(exchange -> exchange.outcome.status() == 200);
     TestCluster.waitUntilAsserted(() -> assertThat(listHeldBudgets(client)).isEmpty());
     assertThat(cluster.listRunningNodes()).hasSize(cluster.getNodeCount());
   }
