@@ -26,6 +26,7 @@ class WriterLockTest {
     assertThat(lockOnAnotherThread()).isNull();
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The inner future is returned.
   private CompletableFuture<?> lockOnAnotherThread() {
     return CompletableFuture.supplyAsync(() -> Optional.ofNullable(lock.lockOrDefer()))
         .join()
