@@ -1,7 +1,7 @@
 # The check of recorded requests
 
 `system-tests/history/check_linearizability.py` joins two checkers: the former `checker.py`, which knew only contended ids, and a model tester's checker of all promises.
-A model tester merged them, and changed the rules below. No second reader has reviewed these changes yet. [Testing](../docs/testing.md#checking-a-record-of-requests) describes its use.
+A model tester merged them, and changed the rules below. Another model [reviewed them](review-of-failover-checks.md). [Testing](../docs/testing.md#checking-a-record-of-requests) describes its use.
 
 ## Stricter than both
 
