@@ -135,6 +135,8 @@ public final class BulkWrite {
   }
 
   private void completeRequest() {
+    // The items that a follower has refused are forwarded next, and the steps have skipped them.
+    new ItemOrder(host.getState()).propagateFailures(request.items);
     completion.accept(token.build());
   }
 
