@@ -12,6 +12,9 @@ The earlier leads each have a file in [bugs](bugs), as fixed or as dismissed. A 
 | If a merge renames an unwritten restore from another name, complete reads of that name lack the restored documents. [rejoin-6](bugs/rejoin-6-restored-index-of-tail-splits-no-name.md) makes that exception, but catalog.md does not | Seen |
 | The leader's own restored index keeps `is_unwritten_copy` after writes. If a merge gives its name to an alias, a delete through that alias may miss its documents | Read |
 | `accept_loss?unindexed_values=true` also clears an entry that was added after the operator had looked | Read |
+| Promoting a region of 0.4.0 clears `unindexed_values` in the upgraded regions too; see [residual-9](bugs/residual-9-fixes-wait-for-upgrade.md) | Seen |
+| `collectLateObjects` counts as a success for `_erasure` when a damaged manifest lets it select nothing | Read |
+| The undo of an old removal can revive a deleted event if a policy was removed after an expiry; see events-2 | Read |
 | A removal deletes a snapshot's root last. If it stops before that, a rebuilt or adopted catalog may list the snapshot as `SUCCESS` without its objects | Read |
 
 ## Refusals, stalls and reports
@@ -23,7 +26,14 @@ The earlier leads each have a file in [bugs](bugs), as fixed or as dismissed. A 
 | With all copies of one shard damaged in each of 24 indices, every fresh read of both regions got 503 until `accept_data_loss` | Seen |
 | A former leader that accepted shard losses after a failover declared itself restored, and took a new UUID | Seen |
 | `/_failover` names no cause while a booted leader waits for its store | Seen |
-| A silent STS leaves health green for 75 s, and a hung store leaves `GET /_restore` without a `reason` for 92 s. See operations-7 | Seen |
+| A hung store leaves `GET /_restore` without a `reason` for 92 s; the fix of operations-7 does not cover repositories | Seen |
+| If a follower dies after a leader with a hung Raft log has begun to yield, the yield may never time out; see grant-2 | Read |
+| A follower whose Raft log hangs cannot renew its grant after a gap of 5 s, where 0.4.0 allowed 15. A paused or stale follower counts as an able successor | Read |
+| A leader with one working write shard never yields, and a change of the Raft leader forgets the backoff of yields | Read |
+| A link that is silent for 3 s again and again defers idle flushes and uploads without a bound (`PendingTakeover`) | Read |
+| Under a search overload with thread priorities, one write gap of 36 s followed the takeover; see overload-3 | Seen |
+| Overlapping catalog polls can fetch one change four times, and a Raft catch-up needs 12 Mbit/s | Read |
+| A single item's 503 fails a Kafka Connect task, whatever its retry settings | Read |
 | `GET /_snapshot/REPOSITORY/*` sorts by the wall clock, so its order is wrong after a clock jump | Seen |
 | `q=n:*` gets 503 while any other field has unindexed values | Seen |
 | A key that has an alias but not its member gets 503 instead of 403 while the leader runs 0.4.0 | Seen |
