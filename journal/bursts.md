@@ -89,6 +89,6 @@ A stream that is being written also rolls over in these cases, at most once in t
 - Another stream of its group has rolled over to other nodes or to another number of sets.
 - Its group has taken twice the target rate per set for 30 s.
 
-A *burst* is relieved within seconds. A group has one if it takes 1.25 times the rate of its sets for 3 s, or if writes wait for the CPU of one of its primaries for 3 s.
+A *burst* is relieved within seconds. A group has one if it takes 1.25 times the rate of its sets for 3 s, or if writes wait for the CPU of one of its primaries for 3 s, or that primary [refuses a tenth of them](bugs/bursts-2-refusing-primary-is-not-relieved.md) for lack of memory.
 Such a backlog lowers the rate per set to no less than half of the target, and counts for nothing in an episode of steal or if most groups have one. Three nodes must have under a third of its load. Streams then move to lighter groups, and the group gets sets for the rate that clients offer, including refused events. A stream gets at most four
 such rollovers in ten minutes. No burst counts [for 30 s after a failover](bugs/fleet-5-catch-up-splits-groups.md).

@@ -10,5 +10,5 @@ Status: fixed
 - **Same mistake** (read). `WriteLimits.largeUpdateLock` blocks workers in the same way across shards, and so does any shard whose validation is slow.
 - **Fix.** A worker waits for `WriterLock` for at most 50 ms, and not at all behind a slow holder. The write is then submitted again after the next unlock, without a thread. `WriterLockTest` has the rule.
 - **Rejected.** `Retry`, which would send a large bulk across zones again whenever two of them meet at a shard.
-- **Left.** `largeUpdateLock` still blocks workers across shards, and a deferred write does not count towards the backlog of `WriteQueue`.
+- **Left.** `largeUpdateLock` still blocks workers across shards. A deferred write counts as a backlog since [bursts-2](bursts-2-refusing-primary-is-not-relieved.md).
 - **Test.** `system-tests/cases/memory/bounds_5_updates_of_one_document_hold_workers.py`

@@ -56,7 +56,7 @@ final class HostedCopy implements ShardService.LocalCopy {
   /** See {@link RetryDetector}. Guarded by {@link #writerLock}. */
   final SequencedSet<RequestId> retriedRequests = new LinkedHashSet<>();
 
-  private final ShardContext context;
+  final ShardContext context;
   private final ShardId shardId;
 
   private final ShardIndex index;

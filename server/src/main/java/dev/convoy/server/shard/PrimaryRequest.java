@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one coordinator's writes on this node, collects their responses and times their stages. */
@@ -32,7 +32,8 @@ final class PrimaryRequest {
   private final ShardContext context;
   private final WriteMeter meter;
   private final List<ShardWrite> writes;
-  private final BiConsumer<ShardWrite, Consumer<ShardWriteResponse>> submitter;
+  private final WriteQueue queue;
+  private final BiConsumer<ShardWrite, PrimaryWrites.Requester> submitter;
   private final int itemCount;
   private final CompletableFuture<List<ShardWriteResponse>> future = new CompletableFuture<>();
 
@@ -45,16 +46,20 @@ final class PrimaryRequest {
   private final AtomicInteger unansweredCount;
   private final long arrivalNanos = System.nanoTime();
   private volatile long stageStartNanos = arrivalNanos;
+  private volatile long workerDelayNanos;
+  private final AtomicLong longestDeferralNanos = new AtomicLong();
   private volatile boolean isGrouped;
 
-  /** {@code submitter} validates one write, and later calls its second argument once. */
+  /** {@code submitter} validates one write, and later responds to its second argument. */
   PrimaryRequest(
       ShardContext context,
       WriteMeter meter,
+      WriteQueue queue,
       List<ShardWrite> writes,
-      BiConsumer<ShardWrite, Consumer<ShardWriteResponse>> submitter) {
+      BiConsumer<ShardWrite, PrimaryWrites.Requester> submitter) {
     this.context = context;
     this.meter = meter;
+    this.queue = queue;
     this.writes = writes;
     this.submitter = submitter;
     itemCount = writes.stream().mapToInt(write -> write.items().size()).sum();
@@ -69,14 +74,13 @@ final class PrimaryRequest {
         context.writeWorkers, MAX_GROUP_WAIT, context.loop::runEnqueuedInline);
   }
 
-  /** Throws a 429 if {@code queue} is too long. Only a small request joins {@code groups}. */
-  CompletableFuture<List<ShardWriteResponse>> start(
-      WriteQueue queue, @Nullable GroupingExecutor groups) {
-    meter.recordOffer(itemCount);
+  /** Throws a 429 if the queue is too long. Only a small request joins {@code groups}. */
+  CompletableFuture<List<ShardWriteResponse>> start(@Nullable GroupingExecutor groups) {
+    meter.recordOffer(itemCount, context.memory.isOverloaded());
     Runnable task =
         () -> {
           finishStage(WriteStage.QUEUE);
-          meter.recordQueueDelay(System.nanoTime() - arrivalNanos);
+          workerDelayNanos = System.nanoTime() - arrivalNanos;
           if (queue.getItemCount() == 0) {
             startHelpers();
           }
@@ -110,8 +114,7 @@ final class PrimaryRequest {
   private void validateWrites() {
     int validatedCount = 0;
     for (int index; (index = nextIndex.getAndIncrement()) < writes.size(); validatedCount++) {
-      int position = index;
-      submitter.accept(writes.get(index), response -> addResponse(position, response));
+      submitter.accept(writes.get(index), new WriteRequester(index));
     }
     if (validatedCount > 0 && unvalidatedCount.addAndGet(-validatedCount) == 0) {
       finishStage(WriteStage.VALIDATE);
@@ -131,7 +134,9 @@ final class PrimaryRequest {
       (itemCount <= MAX_INLINE_RESULTS ? context.shortCompletions : context.completions)
           .execute(
               () -> {
-                meter.recordAnswer(System.nanoTime() - arrivalNanos);
+                meter.recordAnswer(
+                    workerDelayNanos + longestDeferralNanos.get(),
+                    System.nanoTime() - arrivalNanos);
                 future.complete(Arrays.asList(responses));
                 context.writeStages.finishStage(WriteStage.RESPOND, committedNanos);
               });
@@ -140,5 +145,29 @@ final class PrimaryRequest {
 
   private void finishStage(WriteStage stage) {
     stageStartNanos = context.writeStages.finishStage(stage, stageStartNanos);
+  }
+
+  private final class WriteRequester implements PrimaryWrites.Requester {
+    private final int index;
+
+    WriteRequester(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void respond(ShardWriteResponse response) {
+      addResponse(index, response);
+    }
+
+    /** Deferrals keep the workers free, so the wait for a worker alone would show no backlog. */
+    @Override
+    public void onDeferred(CompletableFuture<?> end) {
+      long startNanos = System.nanoTime();
+      queue.recordDeferral(writes.get(index).items().size(), end);
+      var _ =
+          end.thenRun(
+              () ->
+                  longestDeferralNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max));
+    }
   }
 }

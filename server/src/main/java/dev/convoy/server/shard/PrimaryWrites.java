@@ -76,19 +76,53 @@ final class PrimaryWrites {
   // Confined to the protocol loop.
   private final AcknowledgementQueue acknowledgements = new AcknowledgementQueue(new LoopHost());
 
+  /** The origin of one write. */
+  @FunctionalInterface
+  interface Requester {
+    /** Called once. */
+    void respond(ShardWriteResponse response);
+
+    /**
+     * The write waits for the writer lock without a thread. {@code end} completes when it has the
+     * lock, and in any case before the response.
+     */
+    default void onDeferred(CompletableFuture<?> end) {}
+  }
+
   /** One write, across the catalog changes that it waits for. One thread at a time uses it. */
   private static final class Submission {
     final ShardWrite write;
     final WriterTask task;
-    final Consumer<ShardWriteResponse> responder;
+    final Requester requester;
+    private @Nullable CompletableFuture<Void> deferralEnd;
     int catalogUpdateCount;
     @Nullable MappingUpdate requestedUpdate;
     @Nullable RefusedMapping refusedMapping;
 
-    Submission(ShardWrite write, WriterTask task, Consumer<ShardWriteResponse> responder) {
+    Submission(ShardWrite write, WriterTask task, Requester requester) {
       this.write = write;
       this.task = task;
-      this.responder = responder;
+      this.requester = requester;
+    }
+
+    /** A deferral lasts across the attempts that find the lock taken again. */
+    void beginDeferral() {
+      if (deferralEnd == null) {
+        deferralEnd = new CompletableFuture<>();
+        requester.onDeferred(deferralEnd);
+      }
+    }
+
+    void endDeferral() {
+      if (deferralEnd != null) {
+        deferralEnd.complete(null);
+        deferralEnd = null;
+      }
+    }
+
+    void respond(ShardWriteResponse response) {
+      endDeferral();
+      requester.respond(response);
     }
   }
 
@@ -129,8 +163,8 @@ final class PrimaryWrites {
   }
 
   /** Runs on a worker. The caller wakes the protocol loop afterwards. */
-  void submit(ShardWrite write, WriterTask task, Consumer<ShardWriteResponse> responder) {
-    submit(new Submission(write, task, responder));
+  void submit(ShardWrite write, WriterTask task, Requester requester) {
+    submit(new Submission(write, task, requester));
   }
 
   /**
@@ -167,13 +201,12 @@ final class PrimaryWrites {
 
   private void submit(Submission submission) {
     ShardWrite write = submission.write;
-    Consumer<ShardWriteResponse> responder = submission.responder;
     if (write.term() != term || !context.metadata.hasWriteLease() || acknowledgements.isStalled()) {
-      responder.accept(new ShardWriteResponse.Retry(false));
+      submission.respond(new ShardWriteResponse.Retry(false));
       return;
     }
     if (context.memory.isOverloaded() || uncommittedBytes.get() > MAX_UNCOMMITTED_BYTES) {
-      responder.accept(
+      submission.respond(
           createRefusal(
               write,
               ConvoyException.overloaded(
@@ -182,39 +215,41 @@ final class PrimaryWrites {
     }
     ShardPlacement placement = context.metadata.getState().shards().get(copy.getShardId());
     if (placement != null && context.memory.shouldDeferWrite(placement)) {
-      responder.accept(new ShardWriteResponse.Retry(false));
+      submission.respond(new ShardWriteResponse.Retry(false));
       return;
     }
     // The compaction's own reset has no items.
     if (!write.items().isEmpty() && copy.compaction.shouldStallWrites()) {
-      responder.accept(new ShardWriteResponse.Retry(false));
+      submission.respond(new ShardWriteResponse.Retry(false));
       return;
     }
     MemoryBudget budget = context.budgets.preparedWrites;
     long reservedBytes = Math.min(estimateValidationBytes(write), budget.getLimitBytes());
     if (reservedBytes > 0 && !tryReserve(budget, reservedBytes)) {
       // Reservations last for one validation, so the coordinator's backoff is enough.
-      responder.accept(new ShardWriteResponse.Retry(false));
+      submission.respond(new ShardWriteResponse.Retry(false));
       return;
     }
     try {
       ShardWrite scanned = retryDetector.skipAppliedRecords(write);
       CompletableFuture<?> release = copy.writerLock.lockOrDefer();
       if (release != null) {
+        submission.beginDeferral();
         resubmitAfter(release, submission);
         return;
       }
       try {
+        submission.endDeferral();
         admitWrite(submission, scanned);
       } finally {
         copy.writerLock.unlock();
       }
     } catch (ConvoyException refusal) {
-      responder.accept(
+      submission.respond(
           stopped ? new ShardWriteResponse.Retry(true) : createRefusal(write, refusal));
     } catch (IOException | RuntimeException | InternalError failure) {
       copy.reportFailure(failure);
-      responder.accept(
+      submission.respond(
           stopped
               ? new ShardWriteResponse.Retry(true)
               : new ShardWriteResponse.Failed(
@@ -265,7 +300,7 @@ final class PrimaryWrites {
         || copy.applier.isStopped()
         || state.cluster().getEpoch() != epoch
         || retryDetector.isOvertakenByRetry(write)) {
-      submission.responder.accept(new ShardWriteResponse.Retry(false));
+      submission.respond(new ShardWriteResponse.Retry(false));
       return;
     }
     if (!view.isReadable()) {
@@ -273,8 +308,7 @@ final class PrimaryWrites {
       return;
     }
     switch (admission.admitWrite(state, write, findEarlierUpdate(submission))) {
-      case WriteAdmission.Refuse(ShardWriteResponse response) ->
-          submission.responder.accept(response);
+      case WriteAdmission.Refuse(ShardWriteResponse response) -> submission.respond(response);
       case WriteAdmission.Answer(List<WriteResult> results) ->
           enqueueAnswer(submission, null, results);
       case WriteAdmission.UpdateCatalog(Command command) ->
@@ -313,7 +347,7 @@ final class PrimaryWrites {
     }
 
     if (!writer.enterBranch(Branch.of(cluster, term))) {
-      submission.responder.accept(new ShardWriteResponse.Retry(false));
+      submission.respond(new ShardWriteResponse.Retry(false));
       return;
     }
     if (mappingUpdate != null
@@ -402,7 +436,7 @@ final class PrimaryWrites {
       throws IOException {
     Branch branch = view.getLineage().getLastBranch();
     int recordBytes = record == null ? 0 : record.bytes().length;
-    Consumer<ShardWriteResponse> responder = submission.responder;
+    Requester requester = submission.requester;
 
     var entry =
         new AcknowledgementQueue.Entry(
@@ -411,7 +445,7 @@ final class PrimaryWrites {
             response -> {
               uncommittedBytes.addAndGet(-recordBytes);
               context.memory.addUnansweredBytes(-recordBytes);
-              responder.accept(response);
+              requester.respond(response);
             });
     if (record != null) {
       retryDetector.addPreparedRecord(record);
@@ -499,7 +533,7 @@ final class PrimaryWrites {
           }
           ConvoyException error = RestErrors.translate(failure);
           LOGGER.debug("a write to shard {} was not prepared", copy.getShardId(), error);
-          submission.responder.accept(
+          submission.respond(
               error.isServerFailure()
                   ? new ShardWriteResponse.Retry(false)
                   : new ShardWriteResponse.Failed(error));

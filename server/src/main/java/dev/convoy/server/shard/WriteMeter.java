@@ -6,6 +6,7 @@ import dev.convoy.model.proto.WriteStatistics;
 final class WriteMeter {
 
   private long offeredItemCount;
+  private long refusedItemCount;
   private GeometricMean queueDelay = new GeometricMean();
   private GeometricMean latency = new GeometricMean();
 
@@ -24,15 +25,14 @@ final class WriteMeter {
     }
   }
 
-  synchronized void recordOffer(int itemCount) {
+  synchronized void recordOffer(int itemCount, boolean isMemoryFull) {
     offeredItemCount += itemCount;
+    refusedItemCount += isMemoryFull ? itemCount : 0;
   }
 
-  synchronized void recordQueueDelay(long nanos) {
-    queueDelay.addNanos(nanos);
-  }
-
-  synchronized void recordAnswer(long latencyNanos) {
+  /** {@code queueDelayNanos} is the request's wait for a worker and for a shard's writer. */
+  synchronized void recordAnswer(long queueDelayNanos, long latencyNanos) {
+    queueDelay.addNanos(queueDelayNanos);
     latency.addNanos(latencyNanos);
   }
 
@@ -44,8 +44,10 @@ final class WriteMeter {
             .setLatencyMicros(latency.getMicros())
             .setQueueDelayMicros(queueDelay.getMicros())
             .setOfferedItemCount(offeredItemCount)
+            .setRefusedItemCount(refusedItemCount)
             .build();
     offeredItemCount = 0;
+    refusedItemCount = 0;
     queueDelay = new GeometricMean();
     latency = new GeometricMean();
     return statistics;

@@ -3,6 +3,9 @@ package dev.convoy.server.shard;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.server.runtime.NodeExecutors;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -29,8 +32,16 @@ final class WriteQueue {
   private final AtomicLong queuedItemCount = new AtomicLong();
   private volatile long lastDelayNanos;
 
+  /** Oldest first. Guarded by itself. */
+  private final SequencedSet<Deferral> deferrals = new LinkedHashSet<>();
+
   /** Concurrent updates may lose a sample. */
   private volatile double nanosPerItem;
+
+  /** Compared by identity, because two may start at the same time. */
+  private final class Deferral {
+    final long startNanos = clock.getAsLong();
+  }
 
   WriteQueue(Executor workers) {
     this(workers, Math.max(2, NodeExecutors.CORE_COUNT), System::nanoTime);
@@ -71,6 +82,23 @@ final class WriteQueue {
         });
   }
 
+  /** Counts a write that has left its worker unvalidated as queued until {@code end} completes. */
+  void recordDeferral(int itemCount, CompletableFuture<?> end) {
+    var deferral = new Deferral();
+    queuedItemCount.addAndGet(itemCount);
+    synchronized (deferrals) {
+      deferrals.add(deferral);
+    }
+    var _ =
+        end.thenRun(
+            () -> {
+              queuedItemCount.addAndGet(-itemCount);
+              synchronized (deferrals) {
+                deferrals.remove(deferral);
+              }
+            });
+  }
+
   long getItemCount() {
     return queuedItemCount.get();
   }
@@ -83,7 +111,14 @@ final class WriteQueue {
   private boolean exceedsDelay(long delayNanos) {
     long itemCount = queuedItemCount.get();
     return itemCount > MIN_BACKLOG_ITEMS
-        && Math.max((double) lastDelayNanos, (double) itemCount * nanosPerItem / workerCount)
-            > (double) delayNanos;
+        && (Math.max((double) lastDelayNanos, (double) itemCount * nanosPerItem / workerCount)
+                > (double) delayNanos
+            || getLongestDeferralNanos() > delayNanos);
+  }
+
+  private long getLongestDeferralNanos() {
+    synchronized (deferrals) {
+      return deferrals.isEmpty() ? 0 : clock.getAsLong() - deferrals.getFirst().startNanos;
+    }
   }
 }

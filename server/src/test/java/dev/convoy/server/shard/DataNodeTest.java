@@ -51,6 +51,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -261,6 +262,52 @@ class DataNodeTest {
 
     backup.waitUntilApplied(2, TIMEOUT).join();
     assertThat(nodes.getLast().findCopy(SHARD_ID)).isSameAs(backup);
+  }
+
+  @Test
+  void writeThatWaitsForTheWriterCountsAsABacklog(@TempDir Path directory) throws IOException {
+    DataNode node = startShard(directory).getFirst();
+    var primary = (HostedCopy) node.findCopy(SHARD_ID);
+    commitWrite(primary, WriteItem.Type.CREATE, "{}");
+    byte[] source = "{}".getBytes(StandardCharsets.UTF_8);
+    var item = new WriteItem(WriteItem.Type.CREATE, "1", -1, -1, source, 0, source.length);
+    List<WriteItem> items = Collections.nCopies(WriteQueue.MIN_BACKLOG_ITEMS + 1, item);
+    var write = new ShardWrite(SHARD_ID, 1, new RequestId(1, 1), ShardWrite.FIRST_ATTEMPT, items);
+
+    CompletableFuture<?> response;
+    primary.writerLock.lock();
+    try {
+      response = node.write(List.of(write));
+      await().atMost(TIMEOUT).until(node::hasWriteBacklog);
+    } finally {
+      primary.writerLock.unlock();
+    }
+    response.join();
+
+    assertThat(node.hasWriteBacklog()).isFalse();
+    // A backlog requires a wait of 250 ms.
+    assertThat(node.takeWriteStatistics().getQueueDelayMicros()).isGreaterThan(200_000);
+  }
+
+  @Test
+  void itemsThatAFullMemoryRefusesAreReported(@TempDir Path directory) throws IOException {
+    DataNode node = startShard(directory).getFirst();
+    var primary = (HostedCopy) node.findCopy(SHARD_ID);
+    commitWrite(primary, WriteItem.Type.CREATE, "{}");
+    byte[] source = "{}".getBytes(StandardCharsets.UTF_8);
+    var item = new WriteItem(WriteItem.Type.CREATE, "2", -1, -1, source, 0, source.length);
+    var write =
+        new ShardWrite(SHARD_ID, 1, new RequestId(1, 1), ShardWrite.FIRST_ATTEMPT, List.of(item));
+
+    primary.context.memory.addQueuedBytes(1L << 40);
+    assertThat(node.write(List.of(write)).join())
+        .hasExactlyElementsOfTypes(ShardWriteResponse.Failed.class);
+    assertThat(node.takeWriteStatistics().getRefusedItemCount()).isEqualTo(1);
+
+    primary.context.memory.addQueuedBytes(-(1L << 40));
+    assertThat(node.write(List.of(write)).join())
+        .hasExactlyElementsOfTypes(ShardWriteResponse.Committed.class);
+    assertThat(node.takeWriteStatistics().getRefusedItemCount()).isZero();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.convoy.model.ConvoyException;
 import java.util.ArrayDeque;
 import java.util.LongSummaryStatistics;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class WriteQueueTest {
@@ -26,6 +27,25 @@ class WriteQueueTest {
     assertThat(queue.isBacklogged()).isTrue();
     tasks.remove().run();
     assertThat(queue.isBacklogged()).isFalse();
+  }
+
+  @Test
+  void deferredWritesCountUntilTheirDeferralsEnd() {
+    var firstEnd = new CompletableFuture<Void>();
+    queue.recordDeferral(1, firstEnd);
+    nowNanos += 800_000_000;
+    assertThat(queue.isBacklogged()).isFalse();
+    var secondEnd = new CompletableFuture<Void>();
+    queue.recordDeferral(MIN_BACKLOG_ITEMS + 1, secondEnd);
+    nowNanos += 300_000_000;
+    assertThatThrownBy(() -> queue.submit(1, () -> {})).hasMessageContaining("20002 items wait");
+
+    firstEnd.complete(null);
+    queue.submit(1, () -> {});
+    assertThat(queue.isBacklogged()).isTrue();
+    secondEnd.complete(null);
+    assertThat(queue.isBacklogged()).isFalse();
+    assertThat(queue.getItemCount()).isEqualTo(1);
   }
 
   @Test

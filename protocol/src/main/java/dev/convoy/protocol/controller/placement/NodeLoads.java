@@ -29,6 +29,9 @@ public final class NodeLoads {
   private static final long BACKLOG_QUEUE_DELAY_MICROS = 20_000;
   private static final int MIN_BACKLOG_ROUNDS = 3;
 
+  /** A refusal is quick, so a node that refuses this part of the items shows no long wait. */
+  private static final double MIN_BACKLOG_REFUSED_FRACTION = 0.1;
+
   /** Smaller differences of capacity are within the noise of its measurement. */
   private static final double MIN_WEAK_RATIO = 0.75;
 
@@ -158,7 +161,7 @@ public final class NodeLoads {
     return history != null && history.writeRounds > WARM_UP_ROUNDS;
   }
 
-  /** Returns whether the writes to the primaries of {@code node} have been waiting for its CPU. */
+  /** Returns whether the primaries of {@code node} have been delaying or refusing writes. */
   boolean hasBacklog(String node) {
     History history = histories.get(node);
     return history != null && isWarm(node) && history.backlogRounds >= MIN_BACKLOG_ROUNDS;
@@ -269,8 +272,12 @@ public final class NodeLoads {
 
   static boolean showsBacklog(NodeLoad load) {
     WriteStatistics writes = load.getWrites();
-    return hasWrites(load)
-        && writes.getLatencyMicros() >= BACKLOG_LATENCY_MICROS
-        && (isBusy(load) || writes.getQueueDelayMicros() >= BACKLOG_QUEUE_DELAY_MICROS);
+    boolean isWaiting =
+        writes.getLatencyMicros() >= BACKLOG_LATENCY_MICROS
+            && (isBusy(load) || writes.getQueueDelayMicros() >= BACKLOG_QUEUE_DELAY_MICROS);
+    boolean isRefusing =
+        (double) writes.getRefusedItemCount()
+            > MIN_BACKLOG_REFUSED_FRACTION * (double) writes.getOfferedItemCount();
+    return hasWrites(load) && (isWaiting || isRefusing);
   }
 }

@@ -49,6 +49,9 @@ class BurstDetectorTest {
   /** Always reports a backlog, as the last survey of a node that has since died may do. */
   private @Nullable String backloggedNode;
 
+  /** Whether a saturated primary refuses the excess at once, instead of queueing it. */
+  private boolean refusesExcess;
+
   @ParameterizedTest
   @ValueSource(ints = {60, 61, 199, 200})
   void newStreamsThatCollideAreRegroupedSoonAfterTheyReachTheirRate(int nodeCount) {
@@ -83,8 +86,9 @@ class BurstDetectorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4_000, 12_000, 16_000})
-  void primaryThatSaturatesBelowTheTargetRateIsRelieved(int maxRate) {
+  @CsvSource({"4000,false", "12000,false", "16000,false", "4000,true", "12000,true", "16000,true"})
+  void primaryThatSaturatesBelowTheTargetRateIsRelieved(int maxRate, boolean refusesExcess) {
+    this.refusesExcess = refusesExcess;
     createSettledFleet(200);
     String weakNode = listWriteShards(fleet.leader, 100).getFirst().getPrimary();
     getMaxRate = node -> node.equals(weakNode) ? maxRate : MAX_PRIMARY_RATE;
@@ -445,8 +449,8 @@ class BurstDetectorTest {
     for (NodeInfo node : home.getState().nodes().values()) {
       double rate = offeredRates.getOrDefault(node.getName(), 0.0);
       boolean isBacklogged = node.getName().equals(backloggedNode);
-      long delayMicros =
-          isBacklogged || rate > getMaxRate.applyAsDouble(node.getName()) ? 800_000 : 500;
+      double excessRate = Math.max(0, rate - getMaxRate.applyAsDouble(node.getName()));
+      long delayMicros = isBacklogged || (excessRate > 0 && !refusesExcess) ? 800_000 : 500;
       NodeLoad.Builder load =
           NodeLoad.newBuilder()
               .setIntervalMillis(1_000)
@@ -455,6 +459,7 @@ class BurstDetectorTest {
       load.getWritesBuilder()
           .setAnsweredCount(isBacklogged || rate > 0 ? 300 : 0)
           .setOfferedItemCount((long) rate)
+          .setRefusedItemCount(refusesExcess ? (long) excessRate : 0)
           .setQueueDelayMicros(delayMicros)
           .setLatencyMicros(delayMicros + 4_000);
       loads.put(node, load.build());
