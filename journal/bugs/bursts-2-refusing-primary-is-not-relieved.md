@@ -11,4 +11,6 @@ Status: fixed
 - **Wrong guess.** The [discount of a catch-up](../bursts.md#a-load-that-doubles): the demand fraction was at least 0.97 throughout a failed run, and no round had a backlog.
 - **Fix.** The survey counts the items that arrive while the memory is full, and over a tenth of them is a backlog. A deferred write counts as queued, and its wait as queue delay. A Raft leader of 0.4.0 ignores the new field and decides as before.
 - **Cost.** Over 20,000 items that wait for one slow shard get all writes of its node refused, as in 0.4.0. A slow disk that fills the memory can now split a group, within the bounds for any backlog.
+- **Left.** With the fix the script passed four times in 3.8 to 7.0 s at a load average of about 100. At 150 to 165 it passed in 16.2 and 42.1 s, and failed once; that run's log is lost.
+  The likely reason is not verified: the script's Python clients then offer only 36,000 to 46,000 events/s, which the primary almost manages, so no three rounds in a row show a backlog. Counting refusing rounds within a longer window was not tried.
 - **Test.** `BurstDetectorTest.primaryThatSaturatesBelowTheTargetRateIsRelieved`, `DataNodeTest`, `WriteQueueTest`, and the script of bursts-1.
