@@ -146,6 +146,7 @@ The [manual](../README.md#manual) describes today's.
 | Entry | Subject |
 |---|---|
 | [damage](damage.md) | One owner for damaged copies |
+| [acknowledged-ends](acknowledged-ends.md) | Telling a volume snapshot from a power loss |
 | [full-disk](full-disk.md) | Waiting out a full disk |
 | [stalled-disks](stalled-disks.md) | A disk that hangs |
 | [overload](overload.md) | Refusing work before it exhausts the heap |

@@ -57,6 +57,8 @@ enum Invariant {
   CONFLICTS_ARE_RECORDED,
   /** Once faults stop, writes succeed, and all copies become equal and fresh. */
   LIVENESS,
+  /** A placement's acknowledged end quarantines no shard unless its voters have lost writes. */
+  NO_NEEDLESS_QUARANTINE,
   /** Retention deletes no index before its age in true time has reached the policy's. */
   NO_EARLY_DELETION,
   /**

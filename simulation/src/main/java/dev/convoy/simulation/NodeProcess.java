@@ -301,6 +301,10 @@ final class NodeProcess implements ReplicationHost {
     world.scheduler.trace(machine, event::toString);
     Invariant.NO_EXCEPTION.check(
         event.type() != ReplicationEvent.Type.INVARIANT_VIOLATION, event::toString);
+    Invariant.NO_NEEDLESS_QUARANTINE.check(
+        world.hasRestoredMajority
+            || !event.detail().startsWith(ReplicationEvent.ACKNOWLEDGED_END_PREFIX),
+        event::toString);
   }
 
   @Override

@@ -65,6 +65,9 @@ final class World {
 
   private final Map<String, Machine> machinesByAddress = new HashMap<>();
 
+  /** Set by a script that restores most voters of a shard beside running controllers. */
+  boolean hasRestoredMajority;
+
   World(Scheduler scheduler, Scenario scenario) {
     this(scheduler, scenario, Undelete.OFF);
   }

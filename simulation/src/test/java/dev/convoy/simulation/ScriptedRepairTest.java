@@ -210,6 +210,48 @@ class ScriptedRepairTest extends ScriptedTestCase {
   }
 
   @Test
+  void votersOnSnapshotsOfTheirLatestBootAreQuarantinedUntilTheLossIsAccepted() {
+    runScript(
+        7,
+        () -> {
+          addSearchReplicas();
+          home.store.available = false;
+          scheduler.runFor(2 * SECOND);
+          List<Machine> voters = listVotersWithPrimaryFirst();
+          List<Disk> snapshots =
+              voters.stream().map(machine -> machine.disk.createSnapshot()).toList();
+          long snapshotEnd = getAppliedEnd(voters.getFirst());
+          waitUntil(() -> getAppliedEnd(voters.getFirst()) > snapshotEnd + 10);
+          simulation.writing = false;
+          scheduler.runFor(5 * SECOND);
+          long committedEnd = getAppliedEnd(voters.getFirst());
+
+          // The followers would return the writes too.
+          Runnable healLinks = disruptHomeLinks(Network.Effect.DROP, 1);
+          world.hasRestoredMajority = true;
+          voters.forEach(machine -> machine.stopProcess(false));
+          for (int position = 0; position < voters.size(); position++) {
+            voters.get(position).disk = snapshots.get(position);
+          }
+          voters.forEach(Machine::startProcess);
+          waitUntil(this::isPlainShardQuarantined);
+          // Later terms inherit the end, and a clean restart verifies no log.
+          voters.forEach(machine -> machine.stopProcess(true));
+          voters.forEach(Machine::startProcess);
+          scheduler.runFor(10 * SECOND);
+          assertThat(isPlainShardQuarantined()).isTrue();
+          acceptDataLoss();
+          scheduler.runFor(15 * SECOND);
+          assertThat(getAppliedEnd(listVotersWithPrimaryFirst().getFirst()))
+              .isGreaterThanOrEqualTo(committedEnd);
+
+          healLinks.run();
+          home.store.available = true;
+          simulation.writing = true;
+        });
+  }
+
+  @Test
   void voterThatCaughtUpOnAReplacedDiskDoesNotWaitForASearchReplica() {
     runScript(
         7,

@@ -95,6 +95,9 @@ public enum Capability {
 
   /** The members of a group confirm each other's API keys, and a revocation waits for them. */
   KEY_LEASES(FeatureLevel.CORRECTIONS),
+
+  /** A placement keeps a sampled committed end, below which an election quarantines the shard. */
+  ACKNOWLEDGED_ENDS(FeatureLevel.CORRECTIONS),
   ;
 
   private final FeatureLevel level;

@@ -9,6 +9,7 @@ import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.model.proto.ShardSurveyRequest;
 import dev.convoy.protocol.controller.leadership.Leadership;
 import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.replication.log.AcknowledgedEnds;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,7 +55,9 @@ public final class EndSurvey {
     // A forked follower log can be as long as the leader's without holding its operations.
     long followedEnd =
         status.isPrefixOfUpstream(placement.getTerm(), state.cluster()) ? appliedEnd : 0;
-    return ShardSample.newBuilder()
+    ShardSample.Builder sample = ShardSample.newBuilder();
+    AcknowledgedEnds.addToSample(state, placement, appliedEnd, sample);
+    return sample
         .setKey(placement.getKey())
         .setTerm(placement.getTerm())
         .setEnd(Leadership.isLeader(state.cluster()) ? status.getKnownCommittedEnd() : followedEnd)

@@ -7,6 +7,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.controller.leadership.MemberReports;
+import dev.convoy.protocol.replication.log.AcknowledgedEnds;
 import dev.convoy.protocol.replication.log.Election;
 import dev.convoy.protocol.replication.log.LogSummary;
 import dev.convoy.protocol.replication.log.Quorum;
@@ -30,6 +31,7 @@ final class Candidate implements CopyRole {
   private boolean reportDue;
   private boolean blockedByLoss;
   private boolean blockedByCompactedCopy;
+  private boolean blockedByAcknowledgedEnd;
   private @Nullable ShardReport incarnationRequest;
   private boolean restoreAttempted;
   private @Nullable StoredCommit damagedCommit;
@@ -49,7 +51,7 @@ final class Candidate implements CopyRole {
 
   /** Returns whether the last count found that no voter is known to hold all committed records. */
   boolean isBlockedByLoss() {
-    return blockedByLoss || blockedByCompactedCopy;
+    return blockedByLoss || blockedByCompactedCopy || blockedByAcknowledgedEnd;
   }
 
   /** Returns whether the requested incarnation has begun, or a repair may be able to continue. */
@@ -107,7 +109,7 @@ final class Candidate implements CopyRole {
       restoreOrDiscardCommit();
       return false;
     }
-    if (quarantineIfCompactedCopyIsAhead()) {
+    if (quarantineIfCompactedCopyIsAhead() || quarantineIfBelowAcknowledgedEnd(votes)) {
       return false;
     }
     // The recorded log has lost nothing, and its term reuses no sequence number.
@@ -214,6 +216,27 @@ final class Candidate implements CopyRole {
     }
     blockedByCompactedCopy = !ends.isEmpty();
     return blockedByCompactedCopy;
+  }
+
+  /**
+   * Returns whether the election is refused, because the controllers know of committed operations
+   * beyond the best log. A crash cannot cause that, and a reliable majority holds all of them.
+   */
+  private boolean quarantineIfBelowAcknowledgedEnd(NavigableMap<String, LogSummary> votes) {
+    long requiredEnd = AcknowledgedEnds.getRequiredEnd(node.state, copy.getPlacement());
+    boolean isBelow =
+        copy.log.getEnd() < requiredEnd
+            && !Election.hasReliableMajority(copy.getPlacement(), votes);
+    if (isBelow && !blockedByAcknowledgedEnd) {
+      copy.emitEvent(
+          ReplicationEvent.Type.QUARANTINE,
+          ("%s %d, but the best voter has end %d, as after a restore of volume snapshots. To continue"
+                  + " with what the other copies hold, repair with [accept_data_loss]; votes: %s")
+              .formatted(
+                  ReplicationEvent.ACKNOWLEDGED_END_PREFIX, requiredEnd, copy.log.getEnd(), votes));
+    }
+    blockedByAcknowledgedEnd = isBelow;
+    return isBelow;
   }
 
   /**

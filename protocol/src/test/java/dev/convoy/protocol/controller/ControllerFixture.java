@@ -29,6 +29,7 @@ import dev.convoy.protocol.controller.placement.Topology;
 import dev.convoy.protocol.controller.settings.MappingMerger;
 import dev.convoy.protocol.controller.state.ChangedKeys;
 import dev.convoy.protocol.controller.state.Transaction;
+import dev.convoy.protocol.replication.log.AcknowledgedEnds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -217,6 +218,19 @@ public final class ControllerFixture {
                 .setDocumentCount(operationCount)
                 .setSizeBytes(100 * operationCount)
                 .build()));
+  }
+
+  /** Returns the sample of the current primary of {@code index}, with its acknowledged end. */
+  public ShardSample createSample(String index, long end) {
+    ShardPlacement shard = getShard(index);
+    var sample = ShardSample.newBuilder().setKey(shard.getKey()).setTerm(shard.getTerm());
+    AcknowledgedEnds.addToSample(getState(), shard, end, sample.setEnd(end));
+    return sample.build();
+  }
+
+  public void startTerm(String index) {
+    ShardPlacement shard = getShard(index);
+    report(shard, ShardReport.newBuilder().setNominatePrimary(shard.getPrimary()));
   }
 
   public void recordSamples(List<ShardSample> samples) {

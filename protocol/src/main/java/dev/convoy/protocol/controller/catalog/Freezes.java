@@ -55,6 +55,11 @@ public final class Freezes {
         confirmed
             .setFreezeId(drawFreezeId(transaction))
             .setHasCompleteRanges(hasOneHistory(transaction.getCluster(), index));
+        // Frozen placements share their outlines, which a value per shard would prevent.
+        transaction
+            .listShards(index)
+            .forEach(
+                placement -> transaction.putShard(placement.toBuilder().clearAcknowledgedEnd()));
       } else {
         // A former leader's leases would count again if it returned to the lead, and no feed would
         // renew them.

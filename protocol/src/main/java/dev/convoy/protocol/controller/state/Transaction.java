@@ -32,6 +32,7 @@ import dev.convoy.protocol.controller.placement.ShardSamples;
 import dev.convoy.protocol.controller.placement.Topology;
 import dev.convoy.protocol.controller.settings.CachingMappingMerger;
 import dev.convoy.protocol.controller.settings.MappingMerger;
+import dev.convoy.protocol.replication.log.AcknowledgedEnds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -376,8 +377,13 @@ public final class Transaction {
   }
 
   public void putShard(ShardPlacement.Builder builder) {
+    ShardPlacement previous = state.shards().get(ShardId.fromKey(builder.getKey()));
+    if (previous != null) {
+      AcknowledgedEnds.updatePlacement(
+          state, samples.getSample(builder.getKey()), previous, builder);
+    }
     ShardPlacement shard = builder.build();
-    if (!shard.equals(state.shards().get(ShardId.fromKey(shard.getKey())))) {
+    if (!shard.equals(previous)) {
       applyStep(MetadataDelta.newBuilder().addShards(shard));
     }
   }

@@ -4,6 +4,9 @@ import dev.convoy.model.ShardId;
 
 /** A step of the protocol that an operator needs in order to reconstruct a shard's failover. */
 public record ReplicationEvent(Type type, ShardId shardId, long term, String detail) {
+  /** Begins the detail of a quarantine whose only evidence is the placement's acknowledged end. */
+  public static final String ACKNOWLEDGED_END_PREFIX = "an earlier primary reported committed end";
+
   /** The lower-case name is the {@code type} tag of the metric that counts events. */
   public enum Type {
     /** This copy won the election of a term after the first. */

@@ -20,6 +20,7 @@ import dev.convoy.protocol.controller.settings.IndexSettings;
 import dev.convoy.protocol.read.FrozenTimeRanges;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,20 @@ class FreezesTest {
 
     assertThat(FrozenLogs.isFrozen(east.getIndex(oldest))).isTrue();
     assertThat(isExcluded.get()).isFalse();
+  }
+
+  @Test
+  void frozenPlacementKeepsNoAcknowledgedEnd() {
+    ShardReport.Builder unfreeze = ShardReport.newBuilder().setUnfreeze(UnfreezeReason.WRITE);
+    home.report(home.getShard(oldest), unfreeze);
+    home.recordSamples(List.of(home.createSample(oldest, 7)));
+    home.startTerm(oldest);
+    assertThat(home.getShard(oldest).getAcknowledgedEnd().getEnd()).isEqualTo(7);
+
+    home.advance(Duration.ofMinutes(11));
+    confirmLogs(home, LOG);
+    assertThat(FrozenLogs.isFrozen(home.getIndex(oldest))).isTrue();
+    assertThat(home.getShard(oldest).hasAcknowledgedEnd()).isFalse();
   }
 
   @Test
