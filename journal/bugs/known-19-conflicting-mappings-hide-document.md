@@ -9,5 +9,5 @@ Status: fixed
   It gets 503 if it demands freshness or has a token from before the merge. Health names the fields, and [an operator](consent-1-accepted-region-clears-unindexed-values.md) clears the list.
 - **Rejected.** Marking the whole index: one odd value would stop every fresh read of a stream. Finding the read fields by compiling the query: a path below a leaf, or one that `strict` refused, compiles to nothing. `FieldMentions` reads the request's text instead, and errs towards `incomplete`.
 - **Cost.** After such a merge, fresh reads of those fields need an operator or `allow_incomplete`, and so do fresh scrolls and `_delete_by_query` of that name. Other reads test one empty list.
-- **Not covered.** Merges by a cluster with a node of 0.4.0 or 0.3.0 leave only their conflict entries. For restores, see [archive-4](archive-4-restore-forgets-unindexed-values.md).
+- **Not covered.** Merges by a cluster with a node of 0.4.0 or 0.3.0 leave only their conflict entries ([residual-18](residual-18-stored-errors-stay.md)). For restores, see [archive-4](archive-4-restore-forgets-unindexed-values.md).
 - **Tests.** `system-tests/cases/merge/known_19_conflicting_mappings_hide_document.py` and `FieldMentionsTest`.

@@ -2,10 +2,10 @@
 
 Status: open
 
-**This is a limit of the design.** A restored volume snapshot equals a power loss at that moment. The third voter, the followers and the store already reveal whatever they hold, and only a request to one of them before each acknowledgement would tell more.
+**This is a limit of the design.** A restored volume snapshot equals a power loss at that moment. The third voter, live search replicas, the leading controller, the followers and the store already reveal whatever they know, and only a request to one of them before each acknowledgement would tell more.
 
 Found by the model that fixed [journal-3](journal-3-snapshot-and-lost-disk-lose-writes.md), as what remains of it. Kind: lost data. Trigger: the restore of
-a majority of a shard's disks.
+a majority of a shard's disks, whose nodes stopped together with the leading controller.
 
 ## Promises
 
@@ -14,12 +14,12 @@ a majority of a shard's disks.
 
 ## How it shows
 
-With home-2 down, home-0 and home-1 acknowledge 100 documents after snapshots of their disks. Both return from the snapshots. The shard has 100 of
+With home-2 down, home-0 and home-1 acknowledge 100 documents after snapshots of their disks. Both are also controllers, and return from the snapshots. The shard has 100 of
 200 documents, complete and green.
 
 ## Why no fix is possible
 
-No disk holds the writes, so they cannot be kept. Nor can the loss be noticed: every disk and the object store are, byte for byte, what a power loss at the time of the
+No disk holds the writes, so they cannot be kept. Nor can the loss be noticed once the leading controller's memory is gone: every disk and the object store are, byte for byte, what a power loss at the time of the
 snapshots would have left. A rule that stops this cluster also stops it after every power loss. The same holds for a shard's only voter.
 
 The election begins an incarnation, so a follower that has the writes returns them. Where other evidence survives, see
@@ -32,8 +32,16 @@ The election begins an incarnation, so a follower that has the writes returns th
 [rollback-1](rollback-1-unmarked-restore-behind-store.md) notices the restore of a majority of the controllers if the store has received an upload or its minutely position since
 the snapshots. If the controllers were not restored, `Candidate` takes the uploaded writes from the commit that the catalog names.
 
-The loss therefore goes unnoticed only for writes that were not uploaded. If the controllers were restored too, the snapshots must also be from the last 70 s, or the store must
-be missing, down or restored with them. Only a store request before each acknowledgement would close that interval.
+[rollback-3](rollback-3-data-node-returns-from-snapshot.md) quarantines the shard if the leading controller has sampled a later end, and [repair-4](repair-4-search-replica-is-reset.md) takes the writes from a live search replica or learner.
+
+The loss therefore goes unnoticed only for writes that were not uploaded, that no live copy holds, and of which the controllers know nothing:
+
+- The controllers were restored too. The snapshots must then be from the last 70 s, or the store must be missing, down or restored with them. Only a store request before each acknowledgement would close that interval.
+- The snapshots lack only the writes since the last sample, about one second's. Only a request to the controllers before each acknowledgement would close that interval.
+- The leading controller stopped between the primary's last sample and the end of its term, as when both run on one node. Unlike the other two, this case could be narrowed, by [committing the ends periodically](../acknowledged-ends.md#options)
+  or by sending them to every controller. Neither is built.
+
+A search replica that is down or still starting during such an election is reset. To wait for it would stop its shard after every crash.
 
 ## What is reported
 
@@ -41,6 +49,7 @@ be missing, down or restored with them. Only a store request before each acknowl
 |---|---|
 | Another cluster or the store knows a later boot, upload or write | The cluster counts as restored: health reports `restore`, and reads are `incomplete` |
 | The disk is a file copy, or from before the node's last start | It counts as old, and a majority of such disks quarantines the shard |
+| The leading controller has sampled a later end | The shard is quarantined |
 | A client has the token of a lost write | Its read gets 503 |
 | None, but no majority of the shard's logs is verified | The leading controller logs `election without a majority of verified logs`, with the call to send after a restore |
 
@@ -53,10 +62,5 @@ A volume's identity is no evidence: a revert in place keeps the device and the f
 
 ## Review
 
-A model that had not written the argument tried to refute it. It is refuted in two parts, both shown on real processes.
-
-- A disk can hold the writes: a running search replica has them, and discards them ([repair-4](repair-4-search-replica-is-reset.md)).
-- Not every rule also stops a power loss. With four nodes, only the node of a shard's single voter returned from a snapshot, while all controllers ran throughout. The shard had 100 of 200 documents, complete and green, although the writes were 20 s old.
-  Uploads leave a window of up to 1,000,000 operations or 15 minutes. If primaries reported their committed ends in heartbeats, the Raft leader could quarantine an election below that end. A crash loses no acknowledged write, so it would never trigger that rule.
-
-It stands for a restore that includes the controllers and leaves no copy with the writes. The log line is all that can be reported there, because a plain crash wrote the same line.
+A model that had not written the argument refuted its first form in two parts, both on real processes: a running search replica can hold the writes, and a rule that uses the Raft leader's memory stops no power loss. Those parts are repair-4 and rollback-3.
+It found that the argument stands for a restore that includes the controllers and leaves no copy with the writes. The log line is all that can be reported there, because a plain crash wrote the same line.

@@ -28,7 +28,7 @@ If the controllers know of a boot that the winner's disk has missed, and no reli
 other copy, as in a repair. It never truncates its own log for them: after a crash, acknowledged records can look uncommitted. This applies to the leader cluster,
 from feature level 3 on.
 
-Fetching in every election without a reliable majority was rejected, because a search replica that is down would block its shard after every crash.
+Fetching in every election without a reliable majority was rejected, because a search replica that is down would block its shard after every crash. [repair-4](repair-4-search-replica-is-reset.md) asks only the live ones.
 
 ## What remains
 

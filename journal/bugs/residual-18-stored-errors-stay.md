@@ -2,7 +2,7 @@
 
 Status: open
 
-**This is a limit of the design.** The correct values were never stored, and a wrong mapping equals a requested one. `GET /_cluster/upgrade` lists the indices that can be affected.
+**This is a limit of the design.** The correct values were never stored, and a wrong mapping equals a requested one. `GET /_cluster/upgrade` lists the indices that a release before 0.3.0 can have affected, and `convoy-conflicts` the values that a merge left unindexed.
 
 - **Kind.** Wrong answers. Found by a model's reading of the fixed bugs, and then shown on real processes for one of them.
 - **Conditions.** An earlier release logged a damaged value ([journal-11](journal-11-update-logs-damaged-page.md)), stored a replay twice
@@ -17,7 +17,11 @@ Status: open
 - **The fields of writes-2** have an intact `_source`, but cannot be detected either. A document that was rightly stored before a `PUT _mapping` lacks the new field in the same way, and the log has no time of that request's answer.
   Indexing every such document again is `_update_by_query`, a new feature. Done unasked, it would change the results of correct indices, and the `_seq_no` on which conditional writes depend.
 - **The duplicates of search-2** have the id and `@timestamp` of another event. Before 0.3.0 an update could change a timestamp, so two distinct events can look the same. Listing such pairs is a new endpoint; a scroll sorted by `_id` shows them.
-- **Report.** The only evidence is the release that created an index, and `GET /_cluster/upgrade` lists those indices, also after a restore.
+- **The values of [known-19](known-19-conflicting-mappings-hide-document.md)** that a merge up to 0.4.0 left unindexed can be detected, by their conflict entries. They are reported only there: [an upgrade step](../../docs/upgrade.md#values-that-an-earlier-merge-left-unindexed) gives the query.
+  On the data of a real merge by 0.4.0, it found the document, and `exists` counted it after the rewrite. A value that lost only its precision, as 0.75 in a `long`, has no entry.
+  The leader could record those entries' indices in `UnindexedPaths` once, which is not built. It needs a search from outside the controller, and a marker that survives failovers and merges of catalogs. An entry also outlives its document's correction,
+  so the upgrade would give 503 to the fresh reads of indices that are right.
+- **Report.** For the other cases, the only evidence is the release that created an index, and `GET /_cluster/upgrade` lists those indices, also after a restore.
 - **Script.** `system-tests/cases/operator/residual_18_stored_errors_stay.py` shows documents-2.
 
 ## Review

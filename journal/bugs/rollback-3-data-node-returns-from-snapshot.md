@@ -6,9 +6,9 @@ Status: fixed
 - **Promise.** A shard that may lack an acknowledged write is quarantined, and health is red.
 - **How it showed.** A data node returned from a snapshot of its latest boot, 20 s after its last acknowledgement. Its shard had 100 of 200 documents, complete and green. The loss could reach back to the last upload.
 - **Cause.** Such a disk equals one after a power loss. The Raft leader knew the difference from the primary's samples, but used them only for lifecycle policies and balancing.
-- **Fix.** The change that ends a term copies its primary's last sampled end into the placement (`AcknowledgedEnds`). If the winner of an election without a reliable majority is still below that end after it has taken the stored commit,
+- **Fix.** The change that ends a term copies its primary's last sampled end into the placement (`AcknowledgedEnds`). If the winner of an election without a reliable majority is still below that end after it has taken the stored commit and the records of [live search replicas](repair-4-search-replica-is-reset.md),
   it quarantines the shard. [acknowledged-ends](../acknowledged-ends.md) has the design and the rejected options.
 - **Cost.** Such a shard needs `accept_data_loss` even if a follower holds the writes, which it used to return unaided. The repair takes them from search replicas and followers, as for an old disk.
-- **What remains** is in repair-1: a loss that no surviving controller has heard of.
+- **What remains** is in repair-1: the loss of only the last second's writes, or one that coincides with the loss of the leading controller.
 - **Tests.** `system-tests/cases/writes/rollback_3_data_node_returns_from_snapshot.py`, `ScriptedRepairTest.votersOnSnapshotsOfTheirLatestBootAreQuarantinedUntilTheLossIsAccepted` for a majority, and `AcknowledgedEndsTest`.
   The invariant `NO_NEEDLESS_QUARANTINE` limits the cost in every simulated run.

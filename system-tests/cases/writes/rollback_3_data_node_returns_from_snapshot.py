@@ -54,13 +54,11 @@ def run_case(cluster) -> tuple[bool, str]:
         return wait_until(lambda: is_serving(200), 60) is None, f"health is {get_health(port)} after a crash"
     cluster.run_command("kill", NODE_NAME)
     cluster.restore_data(NODE_NAME)
-    for step in ("the restore", "another restart"):
-        cluster.run_command("start", NODE_NAME)
+    for step, start_node in (("the restore", lambda: cluster.run_command("start", NODE_NAME)), ("another restart", restart_node)):
+        start_node()
         wait_until(lambda: is_quarantined(port) or is_serving(100), 60, f"an election after {step}")
         if is_serving(100):
             return True, f"100 of 200 acknowledged documents and green health after {step}"
-        if step == "the restore":
-            cluster.run_command("kill", NODE_NAME)
     call_api(port, "POST", f"/{index}/_repair?accept_data_loss=true")
     if wait_until(lambda: is_serving(100), 60) is None:
         return True, "accept_data_loss did not start the shard"

@@ -214,34 +214,46 @@ class ScriptedRepairTest extends ScriptedTestCase {
     runScript(
         7,
         () -> {
-          addSearchReplicas();
-          home.store.available = false;
-          scheduler.runFor(2 * SECOND);
+          List<Disk> snapshots = takeSnapshotsAndWrite();
           List<Machine> voters = listVotersWithPrimaryFirst();
-          List<Disk> snapshots =
-              voters.stream().map(machine -> machine.disk.createSnapshot()).toList();
-          long snapshotEnd = getAppliedEnd(voters.getFirst());
-          waitUntil(() -> getAppliedEnd(voters.getFirst()) > snapshotEnd + 10);
-          simulation.writing = false;
-          scheduler.runFor(5 * SECOND);
           long committedEnd = getAppliedEnd(voters.getFirst());
+          List<Machine> searchReplicas =
+              getPlainShard().getSearchReplicasList().stream().map(home::getMachine).toList();
+          searchReplicas.forEach(machine -> machine.stopProcess(false));
 
           // The followers would return the writes too.
           Runnable healLinks = disruptHomeLinks(Network.Effect.DROP, 1);
-          world.hasRestoredMajority = true;
-          voters.forEach(machine -> machine.stopProcess(false));
-          for (int position = 0; position < voters.size(); position++) {
-            voters.get(position).disk = snapshots.get(position);
-          }
-          voters.forEach(Machine::startProcess);
+          restoreSnapshots(voters, snapshots);
           waitUntil(this::isPlainShardQuarantined);
           // Later terms inherit the end, and a clean restart verifies no log.
           voters.forEach(machine -> machine.stopProcess(true));
           voters.forEach(Machine::startProcess);
-          scheduler.runFor(10 * SECOND);
-          assertThat(isPlainShardQuarantined()).isTrue();
+          waitUntil(this::isPlainShardQuarantined);
           acceptDataLoss();
+          searchReplicas.forEach(Machine::startProcess);
           scheduler.runFor(15 * SECOND);
+          assertThat(getAppliedEnd(listVotersWithPrimaryFirst().getFirst()))
+              .isGreaterThanOrEqualTo(committedEnd);
+
+          healLinks.run();
+          home.store.available = true;
+          simulation.writing = true;
+        });
+  }
+
+  @Test
+  void votersOnSnapshotsOfTheirLatestBootTakeTheRecordsOfALiveSearchReplica() {
+    runScript(
+        7,
+        () -> {
+          List<Disk> snapshots = takeSnapshotsAndWrite();
+          List<Machine> voters = listVotersWithPrimaryFirst();
+          long committedEnd = getAppliedEnd(voters.getFirst());
+
+          Runnable healLinks = disruptHomeLinks(Network.Effect.DROP, 1);
+          restoreSnapshots(voters, snapshots);
+          scheduler.runFor(15 * SECOND);
+          assertThat(isPlainShardQuarantined()).isFalse();
           assertThat(getAppliedEnd(listVotersWithPrimaryFirst().getFirst()))
               .isGreaterThanOrEqualTo(committedEnd);
 
@@ -258,12 +270,7 @@ class ScriptedRepairTest extends ScriptedTestCase {
         () -> {
           addSearchReplicas();
           // A shorter delay would remove the search replica, which also ends a wait for it.
-          home.submitCommand(
-              Command.newBuilder()
-                  .setUpdateClusterSettings(
-                      SettingsChange.newBuilder()
-                          .putUpdated(
-                              "cluster.routing.allocation.node_left.delayed_timeout", "1m")));
+          postponeReallocation();
           for (Machine voter : listVotersWithPrimaryFirst()) {
             voter.stopProcess(false);
             voter.disk = new Disk();
@@ -330,6 +337,40 @@ class ScriptedRepairTest extends ScriptedTestCase {
     return listVotersWithPrimaryFirst().getFirst().getProcess().listDamagedCopies().stream()
         .anyMatch(
             copy -> copy.shardId().equals(shardId) && copy.health() == CopyHealth.QUARANTINED);
+  }
+
+  /** Returns snapshots of the plain shard's voters, which lack writes that no store has either. */
+  private List<Disk> takeSnapshotsAndWrite() {
+    addSearchReplicas();
+    postponeReallocation();
+    home.store.available = false;
+    scheduler.runFor(2 * SECOND);
+    List<Machine> voters = listVotersWithPrimaryFirst();
+    List<Disk> snapshots = voters.stream().map(machine -> machine.disk.createSnapshot()).toList();
+    long snapshotEnd = getAppliedEnd(voters.getFirst());
+    waitUntil(() -> getAppliedEnd(voters.getFirst()) > snapshotEnd + 10);
+    simulation.writing = false;
+    scheduler.runFor(5 * SECOND);
+    assertThat(listVotersWithPrimaryFirst()).isEqualTo(voters);
+    return snapshots;
+  }
+
+  private void restoreSnapshots(List<Machine> machines, List<Disk> snapshots) {
+    world.hasRestoredMajority = true;
+    machines.forEach(machine -> machine.stopProcess(false));
+    for (int position = 0; position < machines.size(); position++) {
+      machines.get(position).disk = snapshots.get(position);
+    }
+    machines.forEach(Machine::startProcess);
+  }
+
+  /** Keeps the copies of a node that is down in their placements for a minute. */
+  private void postponeReallocation() {
+    home.submitCommand(
+        Command.newBuilder()
+            .setUpdateClusterSettings(
+                SettingsChange.newBuilder()
+                    .putUpdated("cluster.routing.allocation.node_left.delayed_timeout", "1m")));
   }
 
   private void addSearchReplicas() {

@@ -109,6 +109,9 @@ final class Candidate implements CopyRole {
       restoreOrDiscardCommit();
       return false;
     }
+    if (mayHaveReturnedFromSnapshots(votes) && !collector.collectAvailableRecords()) {
+      return false;
+    }
     if (quarantineIfCompactedCopyIsAhead() || quarantineIfBelowAcknowledgedEnd(votes)) {
       return false;
     }
@@ -175,6 +178,20 @@ final class Candidate implements CopyRole {
         && !isNewShard()
         && !copy.getIndex().hasFollow()
         && !Election.hasReliableMajority(placement, votes);
+  }
+
+  /**
+   * Returns whether the voters may lack committed records although they look as after a crash. A
+   * shard that follows, or has yet to recover its tails, gets such records from another cluster.
+   */
+  private boolean mayHaveReturnedFromSnapshots(NavigableMap<String, LogSummary> votes) {
+    return copy.summarizeLog().abstaining()
+        && !isNewShard()
+        && !copy.getIndex().hasFollow()
+        && copy.getPlacement().getTailSourcesCount() == 0
+        && !copy.freeze.hasFrozenLog()
+        && !shouldCollectRecords(votes)
+        && !Election.hasReliableMajority(copy.getPlacement(), votes);
   }
 
   /**

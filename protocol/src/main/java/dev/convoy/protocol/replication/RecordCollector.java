@@ -66,7 +66,7 @@ final class RecordCollector {
         continue;
       }
       if (info.getAlive()) {
-        fetchRecordsIfDue(info);
+        fetchRecordsIfDue(info, /* isOptional= */ false);
         return false;
       }
       if (waitsForDeadNodes) {
@@ -75,6 +75,28 @@ final class RecordCollector {
       }
     }
     return !isFetching;
+  }
+
+  /**
+   * As {@link #collectRecords}, for an election that is not known to lose anything. It asks only
+   * the live copies without a vote, and neither their failure nor a full disk delays it.
+   */
+  boolean collectAvailableRecords() {
+    isThrottled = false;
+    if (node.host.isDiskFull()) {
+      return true;
+    }
+    for (String holder : Quorum.listHolders(copy.getPlacement())) {
+      NodeInfo info = node.state.nodes().get(holder);
+      if (info != null
+          && info.getAlive()
+          && !Quorum.isVoter(copy.getPlacement(), holder)
+          && !exhaustedHolders.contains(holder)) {
+        fetchRecordsIfDue(info, /* isOptional= */ true);
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -99,7 +121,8 @@ final class RecordCollector {
     return ends;
   }
 
-  private void fetchRecordsIfDue(NodeInfo holder) {
+  /** With {@code isOptional}, a failure or a compacted history counts as no further record. */
+  private void fetchRecordsIfDue(NodeInfo holder, boolean isOptional) {
     isThrottled = node.host.isCongested() || node.host.isDiskFull() || hasApplyBacklog();
     if (isFetching || isThrottled || node.host.getNanoTime() - retryAtNanos < 0) {
       return;
@@ -117,7 +140,7 @@ final class RecordCollector {
           public void onSuccess(RecordBatch records) {
             finishFetch(
                 () -> {
-                  if (records.operationCount() == 0 && records.end() > start) {
+                  if (!isOptional && records.operationCount() == 0 && records.end() > start) {
                     compactedEnds.put(holder.getName(), records.end());
                   } else {
                     compactedEnds.remove(holder.getName());
@@ -133,6 +156,10 @@ final class RecordCollector {
 
           @Override
           public void onFailure(String cause) {
+            if (isOptional) {
+              finishFetch(() -> exhaustedHolders.add(holder.getName()));
+              return;
+            }
             retryAtNanos = node.host.getNanoTime() + RETRY_DELAY_NANOS;
             finishFetch(() -> reportDelay(holder.getName(), cause));
           }
