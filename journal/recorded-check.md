@@ -29,10 +29,36 @@ A model tester merged them, and changed the rules below. Another model [reviewed
 | Without a group, a successor may lack an alias change until the merge, and no client deletes a contended index during a failover | The catalog's changes are then acknowledged by the leader alone |
 | A write to a missing backing index may get 400 or 404, outside the order of its bulk. An update of a missing index may get 404 during a failover | Neither creates its target. The document must have been absent |
 | A 409 of an external version passes on an id with both kinds of write, if an unplanned failover has touched it | Its version is then unknown. Planned failovers leave those ids to the merge workload |
-| An unplanned change of the leader counts as a failover | It was a setup error, or counted as a stable period |
+| An unplanned change of the leader counts as a failover if [a fault explains it](#changes-of-the-leader-and-idle-minutes) | It was a setup error, or counted as a stable period |
 | An event may get 201 twice if either request is in a failover's window | A joiner also stores replays |
 | A takeover is the successor's first write up to the end of the window, still within 60 s | It had to precede the heal |
 | One process sends the load, with 12 threads on contended ids | There were 50 threads in five processes. `--threads` raises the number |
 | The final reads of sets use three nodes, and `max_staleness=2s` after 4 s without a write | Two nodes and `0`, which is as strict but slower |
 
-All 29 planted cases of the one checker and all 8 of the other remain, among 46.
+All 29 planted cases of the one checker and all 8 of the other remain, among 51.
+
+## Changes of the leader and idle minutes
+
+The review found three rules too weak. A model tester replaced them with these:
+
+| Rule | Requirement | Planted errors |
+|---|---|---|
+| `leader_change` | Between two barriers, the leader changes only by a switchover, or after a fault of its region, of one of its controllers, or of both followers. A fault of one follower, a drain, or an outage of the object store explains nothing | A change without a fault, and one after a fault of a follower |
+| `two_leaders` | Outside planned failovers and joins, the acknowledgements between two barriers prove no more changes of the leader than the epoch has risen | The former leader acknowledges after its successor |
+| `idle` | 100 acknowledged writes in each minute. The last minute ends with the load and overlaps its predecessor. A shorter run needs 100 too | A load of 110 s whose writes end after 10 s |
+| `idle_registers` | The same for the contended ids alone. The time in which the schedule holds those writes back, during `forced_promotion` and `accept_loss`, does not count | Each of their writes gets 503 |
+
+An unplanned failover has no time of healing, and the former leader may be elected again. `two_leaders` therefore counts epochs there, and can miss an overlap if the epoch has risen by 3 or more.
+`takeover` is checked only in planned failovers. No fault of the schedule stops all data nodes or hangs a disk, so a leader that [gives way](../docs/failover.md#a-leader-that-cannot-write) needs no exception.
+
+| Run, on a loaded machine | Violations | Fewest writes of contended ids in a minute |
+|---|---|---|
+| `bin/test history.check_linearizability`, three times. Each found all 51 planted errors | 0 | 873 |
+| `--regions 3 --nodes 1 --threads 6 --seconds 270 --seed 2 --faults forced_promotion accept_loss switchover restart_region restore_region rebuild_region` | 0 | 736 |
+| `--regions 3 --nodes 3 --threads 6 --seconds 100 --seed 2 --faults pause_majority kill_node isolate_controller partition_nodes restart_region drain_node` | 0 | 1,056 |
+
+## A repeated run with undeletes
+
+An earlier run with undeletes had 60 reports, which a model tester attributed to the harness. The harness was corrected, but the run was not repeated. This one had no violation in 1,651 writes and 1,478 checked reads:
+`check_answers.py DIRECTORY --regions 3 --nodes 1 --seconds 150 --seed 3 --faults failover undelete restore_snapshot restore_region undelete restore_region`.
+It had two failovers, a restored leader, a restored snapshot, and three undeletes, one of them on a leader that was cut off. The earlier record was not examined.

@@ -15,10 +15,11 @@ A model that had written none of them read these changes.
 ## The merged check of recorded requests
 
 Each rule of both former checkers has a counterpart. A run with three regions of three nodes found all 46 planted errors, and [order-1](bugs/order-1-create-passes-item-of-unknown-generation.md).
-The [listed relaxations](recorded-check.md#weaker-than-one-of-them) follow the manual or only change the load, with one exception. Two more are not listed.
+The [listed relaxations](recorded-check.md#weaker-than-one-of-them) follow the manual or only change the load, with one exception. Two more were not listed.
+All three are [corrected](recorded-check.md#changes-of-the-leader-and-idle-minutes), each with a planted error. The corrections have had no second reader.
 
-| Relaxation | Why it matters | Suggestion |
+| Relaxation | Why it mattered | Correction |
 |---|---|---|
-| An unplanned change of the leader counts as a failover | A healthy leader that loses its lease passes, even with `--faults none`. Such a window has no `first_heal`, so neither `two_leaders` nor `takeover` is checked in it | Report it, unless the fault was one of a region or of the leader's controllers |
-| The minimum of 100 writes a minute skips the last partial minute | A run of under a minute needs only 5 writes between barriers | Add the remainder to the last interval, as before |
-| That minimum counts all workloads together | It held for each process's contended ids. Those can now all fail while other workloads write | Require it of the workload `register` |
+| An unplanned change of the leader counts as a failover | A healthy leader that loses its lease passes, even with `--faults none`. Such a window has no `first_heal`, so neither `two_leaders` nor `takeover` is checked in it | `leader_change` reports it unless a fault explains it, and `two_leaders` covers such a window. `takeover` still does not |
+| The minimum of 100 writes a minute skips the last partial minute | A run of under a minute needs only 5 writes between barriers | The last 60 s of the load are an interval of their own |
+| That minimum counts all workloads together | It held for each process's contended ids. Those can now all fail while other workloads write | `idle_registers` requires it of the workload `register` |

@@ -38,6 +38,9 @@ class FaultSchedule:
         self.saved_region: str | None = None
         self.saved_node: Node | None = None
 
+    def handle_disruption(self, target: str) -> None:
+        """Runs before a fault stops, slows or disconnects `target`, which is a region or a node."""
+
     def handle_isolation(self, leader: str) -> None:
         """Runs once `leader` is cut off, and while it still acknowledges writes."""
 
@@ -70,6 +73,7 @@ class FaultSchedule:
         wait_until(lambda: self.send_operator_request(node, "POST", path) == 200, RECOVERY_TIMEOUT_SECONDS, f"POST {path} on {region}")
 
     def isolate_region(self, region: str) -> None:
+        self.handle_disruption(region)
         for other in self.list_other_regions(region):
             if error := self.cluster.add_partition(region, other):
                 raise RuntimeError(error)
@@ -77,6 +81,7 @@ class FaultSchedule:
 
     def pause_members(self, targets: list[str], seconds: float) -> None:
         for target in targets:
+            self.handle_disruption(target)
             self.cluster.signal_members(target, signal.SIGSTOP)
         time.sleep(seconds)
         for target in targets:
@@ -102,6 +107,10 @@ class FaultSchedule:
             time.sleep(seconds)
             self.send_operator_request(peer, "DELETE", f"/_nodes/{node_name}/_drain")
             return
+        if name != "kill_store":
+            self.handle_disruption(node_name)
+        if name == "partition_nodes":
+            self.handle_disruption(peer["name"])
         if name == "stop_node":
             self.cluster.signal_members(node_name, signal.SIGTERM)
         direction = self.generator.choice([(), ("--one-way",)])
@@ -157,6 +166,7 @@ class FaultSchedule:
             self.send_operator_request(self.generator.choice(self.list_region_nodes(follower)), "POST", "/_failover/promote")
         elif name == "restart_region":
             region = self.generator.choice([leader, follower])
+            self.handle_disruption(region)
             self.run_commands([("kill", region), ("start", region)])
         elif name == "pause_region":
             self.pause_members([self.select_region()], self.generator.choice([2, 5]))
@@ -175,6 +185,7 @@ class FaultSchedule:
             self.cluster.signal_members(node_name, signal.SIGKILL)
             self.run_commands([("kill", node_name), ("start", node_name)])
         elif name == "reset_region_link":
+            self.handle_disruption(leader)
             self.cluster.run_command("link", leader, follower, "--round-trip", "400ms", "--fail-rate", "0.5")
             time.sleep(8)
             self.cluster.run_command("link", leader, follower)
@@ -185,6 +196,7 @@ class FaultSchedule:
         self.wait_for_convergence()
 
     def save_disks(self, target: str, suffix: str) -> None:
+        self.handle_disruption(target)
         self.cluster.run_command("kill", target)
         for node in self.cluster.list_nodes(target):
             shutil.rmtree(node["data_dir"] + suffix, ignore_errors=True)
@@ -220,6 +232,7 @@ class FaultSchedule:
         if name == "restore_node":
             node, self.saved_node = self.saved_node, None
         self.wait_for_green(node["region"])
+        self.handle_disruption(node["name"])
         self.cluster.run_command("kill", node["name"])
         if name == "restore_node":
             self.restore_disks(node["name"], ".node-backup")
@@ -232,6 +245,8 @@ class FaultSchedule:
         region = self.select_region()
         nodes = self.list_region_nodes(region)
         nodes = self.generator.choice([nodes, self.generator.sample(nodes, 1)])
+        for node in nodes:
+            self.handle_disruption(node["name"])
         with lose_power_after(self.cluster, [node["name"] for node in nodes]):
             self.wait_for_convergence()
             time.sleep(self.generator.uniform(3, 12))
@@ -258,6 +273,7 @@ class FaultSchedule:
         kills_leader = self.suspend_writes is not None and self.generator.random() < 0.6
         if kills_leader != (region == self.leader):
             self.switch_over(region if kills_leader else self.generator.choice(self.list_other_regions(region)))
+        self.handle_disruption(region)
         if kills_leader:
             self.kill_followed_leader()
         else:

@@ -3,11 +3,13 @@
 Each entry has a `kind`, and a `start` and an `end` on one monotonic clock. These kinds describe the faults:
 
 barrier   One region led with every tail merged, and every node answered a read with max_staleness=0. A write with an unknown outcome
-          takes effect before the end of the next barrier, or never.
+          takes effect before the end of the next barrier, or never. Since the previous barrier, faults have hit the `disrupted_regions` as a
+          whole or in a controller. `is_switchover` says that an operator has asked for another leader.
 window    One unplanned change of the leader, from the barrier before it to the one after it. A switchover has none. A former leader may
           hold the writes that began before `last_takeover`. `unannounced` is the interval of the writes that a complete read may lack
           until the window ends: those beside a forced leader, of an excluded member, or of a cluster that has yet to join.
 rollback  The disks of `region` were erased or restored, which undoes the effect of `refresh` there.
+hold      The clients sent no write to a contended id.
 upgrade   Some node ran an earlier release.
 """
 from __future__ import annotations

@@ -34,6 +34,8 @@ class RecordedSchedule(FaultSchedule):
         # The fields of the window since `last_barrier`, if the fault is meant to cause one.
         self.window: Entry = {}
         self.rollback: Entry = {}
+        self.disrupted_regions: set[str] = set()
+        self.hold_start: float | None = None
 
     def wait_for_convergence(self, targets: str | None = None) -> str:
         self.recorder.leader = super().wait_for_convergence()
@@ -47,13 +49,15 @@ class RecordedSchedule(FaultSchedule):
         port = self.cluster.get_port(self.wait_for_convergence())
         epoch = send_request(port, "GET", "/_failover")[1].get("epoch", start)
         recorder.feature_level = send_request(port, "GET", "/_cluster/upgrade")[1].get("feature_level", recorder.feature_level)
-        barrier = self.last_barrier = recorder.add_entry("barrier", start=start, end=time.monotonic(), leader=self.leader, epoch=epoch, has_load=self.has_load)
+        barrier = self.last_barrier = recorder.add_entry(
+            "barrier", start=start, end=time.monotonic(), leader=self.leader, epoch=epoch, has_load=self.has_load, is_switchover=is_switchover,
+            disrupted_regions=sorted(self.disrupted_regions))
         if last and (self.window or (last["leader"] != self.leader and not is_switchover)):
             recorder.add_entry("window", start=last["start"], end=barrier["end"], leader=last["leader"], has_group=len(self.regions) == 3,
                                **{"last_takeover": start, **self.window})
         if self.rollback:
             recorder.add_entry("rollback", end=barrier["end"], **self.rollback)
-        self.window, self.rollback = {}, {}
+        self.window, self.rollback, self.disrupted_regions = {}, {}, set()
         for region in self.regions:
             exchange, response = recorder.send_request(recorder.select_node(region), "GET", "/doc-*,ev*,member-*,merge,sequence/_checkpoints")
             recorder.add_entry("digests", **exchange, copies=[[barrier["number"], copy["index"], copy["shard"], copy["checkpoint"], copy["digest"]]
@@ -64,8 +68,21 @@ class RecordedSchedule(FaultSchedule):
         """Holds back the writes whose merge the rules of contended ids cannot predict."""
         with self.recorder.suspend_writes():
             self.recorder.is_failing_over, self.recorder.is_tail_unannounced = True, is_tail_unannounced
+        self.hold_start = time.monotonic() if is_tail_unannounced else None
         yield
-        self.recorder.is_failing_over = self.recorder.is_tail_unannounced = False
+        self.recorder.is_failing_over = False
+        self.end_hold()
+
+    def end_hold(self) -> None:
+        """Lets the clients write contended ids again, and records for how long they could not."""
+        if self.hold_start is not None:
+            self.recorder.add_entry("hold", start=self.hold_start, end=time.monotonic())
+        self.recorder.is_tail_unannounced, self.hold_start = False, None
+
+    def handle_disruption(self, target: str) -> None:
+        region = target.split("-")[0]
+        if target in (region, *(controller["name"] for controller in self.list_region_nodes(region)[:3])):
+            self.disrupted_regions.add(region)
 
     def handle_isolation(self, leader: str) -> None:
         if "fault_time" not in self.window:
@@ -114,7 +131,7 @@ class RecordedSchedule(FaultSchedule):
         time.sleep(self.generator.choice([0, 3]))
         self.repeat_operator_request(successor, "/_failover/accept_loss")
         self.handle_takeover(successor)
-        self.recorder.is_tail_unannounced = False
+        self.end_hold()
         time.sleep(self.generator.choice([5, 20]))
         self.cluster.run_command("heal")
         port = self.cluster.get_port(successor)

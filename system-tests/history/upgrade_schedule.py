@@ -42,6 +42,7 @@ class UpgradeSchedule(FaultSchedule):
 
     def upgrade_node(self, node: Node) -> None:
         log_message("upgrading", node["name"])
+        self.handle_disruption(node["name"])
         self.cluster.signal_members(node["name"], signal.SIGTERM)
         wait_until(lambda: not self.cluster.is_running(self.cluster.list_nodes(node["name"])[0]), 30)
         self.cluster.upgraded_names.add(node["name"])

@@ -112,11 +112,31 @@ def reorder_backing_indices(record: Record) -> None:
     record.list_entries("get_stream").append({**read, "indices": read["indices"][::-1]})
 
 
+def add_acknowledgement(record: Record, region: str, time: float, workload: str = "probe") -> None:
+    record.list_entries("write").append({"number": 0, "workload": workload, "node": f"{region}-0", "start": time, "end": time,
+                                         "items": [{"action": "index"}], "results": [{"status": 200, "result": "updated"}]})
+
+
 def acknowledge_on_former_leader(record: Record) -> None:
     window = find_entry(record, "window", lambda window: "first_heal" in window and window["fault"] != "forced_promotion")
-    record.list_entries("write").append({
-        "number": 0, "workload": "probe", "node": f"{window['leader']}-0", "start": window["first_heal"], "end": window["first_heal"],
-        "items": [{"action": "index"}], "results": [{"status": 200, "result": "updated"}]})
+    add_acknowledgement(record, window["leader"], window["first_heal"])
+
+
+def add_unplanned_failover(record: Record, disrupted_regions: list[str]) -> float:
+    """Appends an interval of 30 s in which `successor` replaces the leader. Returns the start of that interval."""
+    last = record.barriers[-1]
+    start = max(entry["end"] for entry in (last, *record.list_entries("write"))) + 1
+    before = {**last, "start": start - 1, "end": start, "epoch": 1, "is_switchover": False, "disrupted_regions": []}
+    record.barriers += [before, {**before, "start": start + 30, "end": start + 31, "leader": "successor", "epoch": 2, "disrupted_regions": disrupted_regions}]
+    record.windows.append({"start": before["start"], "end": start + 31, "leader": last["leader"], "last_takeover": start + 30})
+    return start
+
+
+def acknowledge_after_unplanned_failover(record: Record) -> None:
+    leader = record.barriers[-1]["leader"]
+    start = add_unplanned_failover(record, [leader])
+    add_acknowledgement(record, "successor", start + 20)
+    add_acknowledgement(record, leader, start + 21)
 
 
 def change_merged_document(record: Record) -> None:
@@ -127,6 +147,20 @@ def change_merged_document(record: Record) -> None:
 
 def stop_writes(record: Record) -> None:
     record.list_entries("write").clear()
+
+
+def stop_writes_in_partial_minute(record: Record) -> None:
+    """Leaves a load of 110 s whose writes end after 10 s."""
+    stop_writes(record)
+    record.barriers[:] = [{"start": 0, "end": 1, "has_load": True}, {"start": 109, "end": 110, "has_load": True}]
+    for _ in range(cluster.MIN_WRITES_PER_MINUTE):
+        add_acknowledgement(record, "home", 10, "register")
+
+
+def refuse_register_writes(record: Record) -> None:
+    for write in record.list_writes("register"):
+        write.result.clear()
+        write.result["status"] = 503
 
 
 PLANTS = [
@@ -150,7 +184,13 @@ PLANTS = [
         [[0, "index", 0, 0, "a"], [0, "index", 0, 0, "b"]])),
     Plant("a node gives another answer", cluster.check_copies, "answer", lambda record: find_entry(record, "answer").update(digest="")),
     Plant("two leaders acknowledge at once", cluster.check_leaders, "two_leaders", acknowledge_on_former_leader),
+    Plant("two leaders acknowledge at once in an unplanned failover", cluster.check_leader_changes, "two_leaders", acknowledge_after_unplanned_failover),
+    Plant("the leader changes without a fault", cluster.check_leader_changes, "leader_change", lambda record: add_unplanned_failover(record, [])),
+    Plant("the leader changes after a fault of one follower", cluster.check_leader_changes, "leader_change",
+          lambda record: add_unplanned_failover(record, ["follower"])),
     Plant("no write is acknowledged", cluster.check_write_counts, "idle", stop_writes),
+    Plant("no write is acknowledged in the last partial minute", cluster.check_write_counts, "idle", stop_writes_in_partial_minute),
+    Plant("only the writes of contended ids fail", cluster.check_write_counts, "idle_registers", refuse_register_writes),
     Plant("an erased marker stays in a file", erasure.check_erasure, "erasure", lambda record: find_entry(record, "erasure").update(remaining=["file:marker"])),
     Plant("a merge stores a wrong document", merges.check_merges, "merge", change_merged_document),
     Plant("conflict entries are missing", merges.check_merges, "conflict_entry",
