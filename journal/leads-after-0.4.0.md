@@ -33,6 +33,8 @@ The earlier leads each have a file in [bugs](bugs), as fixed or as dismissed. A 
 | A link that is silent for 3 s again and again defers idle flushes and uploads without a bound (`PendingTakeover`) | Read |
 | Under a search overload with thread priorities, one write gap of 36 s followed the takeover; see overload-3 | Seen |
 | Overlapping catalog polls can fetch one change four times, and a Raft catch-up needs 12 Mbit/s | Read |
+| Deferred writes retry in no order, so under an overload of one shard with large bulks the p90 was 3.4-4.6 s against 1.3-2.9 s on 0.4.0; see backlog-1 | Seen |
+| `hosted_copies` assumes the default number of replicas, and so overestimates threefold without any | Read |
 | A single item's 503 fails a Kafka Connect task, whatever its retry settings | Read |
 | `GET /_snapshot/REPOSITORY/*` sorts by the wall clock, so its order is wrong after a clock jump | Seen |
 | `q=n:*` gets 503 while any other field has unindexed values | Seen |
