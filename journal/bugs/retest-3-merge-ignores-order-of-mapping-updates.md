@@ -11,5 +11,6 @@ Status: fixed
 - **Same mistake, seen.** If both leaders create the index and the successor's field has `index: false`, a `query_string` without fields misses the tail's value.
 - **Fix.** A merge of catalogs also lists `FieldTypeConflicts.listDivergentPaths` in `UnindexedPaths`, so reads of those fields are `incomplete` until the operator has rewritten the documents. That covers `index: false` too. `FieldTypeConflictsTest` has the rule.
 - **Cost.** The controller cannot see the documents, so it lists such a field even if none is affected. That takes one of these mapping updates which a merged member has not mirrored, or has alone.
+- **Failed.** Listing a differing `enabled` too turned the 400 of [lead-11](lead-11-disabled-object-of-tail.md) into a 503.
 - **Rejected.** Reindexing the successor's documents, which would change their sequence numbers on every copy and follower.
 - **Test.** `system-tests/cases/merge/retest_3_merge_ignores_order_of_mapping_updates.py`

@@ -1,6 +1,7 @@
 package dev.convoy.server;
 
 import dev.convoy.index.engine.block.BlockCache;
+import dev.convoy.index.mapping.MappingCache;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.FeatureLevel;
@@ -89,6 +90,7 @@ public final class Node implements Closeable {
     budgets.registerMetrics(monitor);
     executors = addComponent(new NodeExecutors(monitor));
     executors.startPriorities(config.nodeName(), budgets);
+    MappingCache.configureCache(budgets.heapBytes);
     BlockCache.configureCache(
         budgets.blockCacheBytes, executors.createCachedPool("block-prefetch"));
   }

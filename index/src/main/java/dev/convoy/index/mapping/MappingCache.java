@@ -8,9 +8,8 @@ import java.util.function.Function;
  * Holds one instance per mapping for as long as anything uses it, and the most used ones beyond
  * that. Thousands of backing indices, and all concurrent searches of them, share the instance.
  */
-final class MappingCache {
-  private static final long MAX_RETAINED_BYTES =
-      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
+public final class MappingCache {
+  private static final long MAX_RETAINED_BYTES = 32 << 20;
 
   private static final Cache<String, Mapping> REACHABLE =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
@@ -25,6 +24,15 @@ final class MappingCache {
           .build();
 
   private MappingCache() {}
+
+  /** Lowers the limit of the retained mappings for a heap of under 1 GiB. */
+  public static void configureCache(long heapBytes) {
+    RETAINED
+        .policy()
+        .eviction()
+        .orElseThrow()
+        .setMaximum(Math.min(MAX_RETAINED_BYTES, heapBytes / 32));
+  }
 
   static Mapping getOrParse(String json, Function<String, Mapping> parser) {
     return RETAINED.get(json, key -> REACHABLE.get(key, parser));

@@ -43,7 +43,7 @@ class ClockMonitorTest {
                         .setNodeMillis(
                             System.currentTimeMillis()
                                 + 1000
-                                    * offsetSecondsByNode.getOrDefault(arguments[0].toString(), 0L))
+                                    * offsetSecondsByNode.getOrDefault(arguments[1].toString(), 0L))
                         .build()
                         .toByteArray()));
     var registry = new MonitorRegistry("home", "a");

@@ -132,7 +132,7 @@ public final class FieldTypeConflicts {
   }
 
   private static boolean isIndexed(JsonNode definition) {
-    return definition.path("index").asBoolean(true) && definition.path("enabled").asBoolean(true);
+    return definition.path("index").asBoolean(true);
   }
 
   private static void addConflictingPaths(
