@@ -25,6 +25,25 @@ Not measured with alternating runs:
 - **Catalog changes.** Each Raft batch takes a second fsync, for the [marker](raft-files.md).
 - **Snapshots.** An unchanged one of 3,500 shards took 1.8 s instead of 0.7 s, in one run each. A deletion reads its index's objects once, calculated at 10 s per GB.
 
+## The main job with the later fixes
+
+The same comparison ran with 569c3f54, which adds `WriterLock`, `BoundedNamesJsonFactory`, shared mappings, `MappedFile` and `SearchThrottle` to the hot paths. There were no warm-up runs.
+Each run checked 1.25 million searches and met the latency limits. None had a failed request or a wrong answer.
+
+| Run | Build | CPU per event under load, us | In all, us | p99 acknowledgement, ms | p99 search, ms | p99 until searchable, ms | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 136.7 | 222.5 | 71 | 36 | 362 | 70 |
+| 2 | Candidate | 126.4 | 210.3 | 55 | 17 | 319 | 20 |
+| 3 | 0.4.0 | 127.1 | 208.8 | 42 | 14 | 252 | 6 |
+| 4 | Candidate | 128.5 | 210.4 | 48 | 16 | 253 | 9 |
+| 5 | 0.4.0 | 131.9 | 216.5 | 62 | 25 | 358 | 37 |
+| 6 | Candidate | 129.9 | 212.7 | 58 | 19 | 265 | 50 |
+
+The candidate's median of each figure lies within the release's range, so these runs show no cost and no gain. Runs 3 and 4 waited least for the host: there the candidate took 1% more CPU, and its p99s of acknowledgements and searches were about 15% higher.
+One pair does not resolve a cost of that size. Bytes between zones were 198-201 per event against 199-201, and the disk usage was the same.
+
+The limits apply to a whole run. In the 5 s after the rollover, the p99 acknowledgement was 81-148 ms against 68-125, and the p99 search 30-58 ms against 25-77.
+
 ## Query shapes
 
 The 236 shapes of `benchmarks/queries` ran unsealed and sealed, without result caches, on 0.4.0 and on 588de87c, which has the compilation budget and [three small gains](first-searches-after-a-seal.md). Each data set had a node on four of 32 EPYC cores.
