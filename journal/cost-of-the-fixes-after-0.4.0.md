@@ -25,6 +25,16 @@ Not measured with alternating runs:
 - **Catalog changes.** Each Raft batch takes a second fsync, for the [marker](raft-files.md).
 - **Snapshots.** An unchanged one of 3,500 shards took 1.8 s instead of 0.7 s, in one run each. A deletion reads its index's objects once, calculated at 10 s per GB.
 
+## The main job after the speed work
+
+Three alternating runs each, on a host that withheld 2 to 7% of the CPU time. No request failed, and each release kept the latency limits in only one run. The manual's bytes between regions are from these runs.
+
+| | After the speed work | 0.4.0 |
+|---|---|---|
+| p99 acknowledgement, search and until searchable, ms | 60-118, 31-62, 314-468 | 45-520, 17-866, 256-1,466 |
+| CPU per event under load and in all, us | 127-137, 215-237 | 130-167, 220-269 |
+| Bytes per event between zones, and between regions | 200-205, 40 | 199-209, 40-42 |
+
 ## The main job with the later fixes
 
 The same comparison ran with 569c3f54, which adds `WriterLock`, `BoundedNamesJsonFactory`, shared mappings, `MappedFile` and `SearchThrottle` to the hot paths. There were no warm-up runs.
