@@ -203,4 +203,4 @@ The [manual](../README.md#manual) describes today's.
 | [manual](manual.md) | What the manual keeps, the changelog, the link check and third-party notices |
 
 Models that had not written them reviewed the changes to checks: [in general](review-of-changed-checks.md), [the checkers' corrections](review-of-checker-corrections.md), and those of [boots](review-of-boot-checks.md),
-[local data](review-of-local-data-checks.md), [restores](review-of-restore-checks.md), [retention](review-of-retention-checks.md), [freezing and versions](review-of-freeze-and-version-checks.md), [the deletion of the levels below 3](review-of-checks-after-level-3.md), [merges](review-of-merge-checks.md), [snapshots and leases](review-of-snapshot-and-lease-checks.md), [request leases and Raft files](review-of-lease-and-raft-checks.md), [the integrated fixes](review-of-checks-after-integration.md), [the speed work](review-of-checks-after-the-speed-work.md), [heap budgets, clients and accepted losses](review-of-budget-and-client-checks.md), [the remaining limits](review-of-limits.md), [takeovers and the recorded check](review-of-failover-checks.md), and [those that came later](review-of-late-checks.md).
+[local data](review-of-local-data-checks.md), [restores](review-of-restore-checks.md), [retention](review-of-retention-checks.md), [freezing and versions](review-of-freeze-and-version-checks.md), [the deletion of the levels below 3](review-of-checks-after-level-3.md), [merges](review-of-merge-checks.md), [snapshots and leases](review-of-snapshot-and-lease-checks.md), [request leases and Raft files](review-of-lease-and-raft-checks.md), [the integrated fixes](review-of-checks-after-integration.md), [the speed work](review-of-checks-after-the-speed-work.md), [heap budgets, clients and accepted losses](review-of-budget-and-client-checks.md), [the remaining limits](review-of-limits.md), [takeovers and the recorded check](review-of-failover-checks.md), [the checks after the takeover fixes](review-of-checks-after-the-takeover-fixes.md), and [those that came later](review-of-late-checks.md).

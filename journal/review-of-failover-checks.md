@@ -16,7 +16,7 @@ A model that had written none of them read these changes.
 
 Each rule of both former checkers has a counterpart. A run with three regions of three nodes found all 46 planted errors, and [order-1](bugs/order-1-create-passes-item-of-unknown-generation.md).
 The [listed relaxations](recorded-check.md#weaker-than-one-of-them) follow the manual or only change the load, with one exception. Two more were not listed.
-All three are [corrected](recorded-check.md#changes-of-the-leader-and-idle-minutes), each with a planted error. The corrections have had no second reader.
+All three are [corrected](recorded-check.md#changes-of-the-leader-and-idle-minutes), each with a planted error. Another model [read the corrections](review-of-checks-after-the-takeover-fixes.md).
 
 | Relaxation | Why it mattered | Correction |
 |---|---|---|
