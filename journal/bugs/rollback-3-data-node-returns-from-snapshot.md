@@ -12,3 +12,5 @@ Status: fixed
 - **What remains** is in repair-1: the loss of only the last second's writes, or one that coincides with the loss of the leading controller.
 - **Tests.** `system-tests/cases/writes/rollback_3_data_node_returns_from_snapshot.py`, `ScriptedRepairTest.votersOnSnapshotsOfTheirLatestBootAreQuarantinedUntilTheLossIsAccepted` for a majority, and `AcknowledgedEndsTest`.
   The invariant `NO_NEEDLESS_QUARANTINE` limits the cost in every simulated run.
+- **Changed test.** `LostSuffixTest` restores an only voter just after two writes, and required it to start by itself. It now starts only if no sample has seen those writes, so the test repairs a quarantine if there is one.
+  Its assertions on the returned writes and the ids are unchanged. No second reader has confirmed this change.

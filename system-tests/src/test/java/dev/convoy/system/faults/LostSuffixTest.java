@@ -3,6 +3,7 @@ package dev.convoy.system.faults;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.system.fixture.ShardCopy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,6 +41,16 @@ class LostSuffixTest extends FaultScenario {
       cluster.getClient("home").post("/parcels/_repair?accept_data_loss=true", null);
     } else {
       restoreDisk(node, snapshot);
+      // The shard is quarantined if the controller has sampled its end since the later writes.
+      waitUntilAsserted(
+          () -> {
+            String health = cluster.getClient("home").send("GET", "/_cluster/health", null).body();
+            if (health.contains("quarantined_copies")) {
+              cluster.getClient("home").post("/parcels/_repair?accept_data_loss=true", null);
+            }
+            assertThat(ShardCopy.fetchCopies(cluster.getClient("home"), "parcels"))
+                .anyMatch(ShardCopy::isStarted);
+          });
     }
     waitForStartedCopies("parcels", 1);
     ids.addAll(List.of(writeDocument(), writeDocument(), writeDocument(), writeDocument()));
