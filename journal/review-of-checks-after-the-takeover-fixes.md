@@ -22,3 +22,22 @@ The new rules of the history checker leave gaps beyond [the recorded ones](recor
 - `check_leader_changes` ignores acknowledgements that overlap a barrier.
 - Its `two_leaders` is skipped without a report if either barrier could not read the epoch.
 - `leader_change` misses a leader that loses its lease without a fault and is elected again before another region acknowledges a write.
+
+## LostSuffixTest
+
+A model that had not written 9de106ec read it and ran nothing. **The test was wrong, but its replacement is not yet as strict.**
+
+The former test required a shard to start without two acknowledged writes, which [rollback-3](bugs/rollback-3-data-node-returns-from-snapshot.md) forbids once a sample has seen them.
+The follower that holds them is partitioned until after the next writes, so no election could fetch them. The quarantine is correct, and this failure calls for no change of the product.
+
+The assertions on the ids and the returned writes are unchanged. The case with the snapshot is weaker in two ways:
+
+- A race with the sample selects the path, so no run has to show that the follower returns the writes after a start without a repair.
+- It accepts the loss for a quarantine of any cause, and on every poll. A needless quarantine, or a repair that works only when repeated, passes.
+
+The stricter replacement, which is not written yet, has two deterministic cases with the same final assertions:
+
+| Case | Setup | Requirement |
+|---|---|---|
+| Sampled | Wait until the controller has sampled the later writes | Red health, a `quarantine` line with `ACKNOWLEDGED_END_PREFIX`, and a start after exactly one repair |
+| Not sampled | Keep the later samples from the leading controller, or replace that controller while the voter is down | A start without a quarantine or a repair, as before |
